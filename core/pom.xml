@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.slicerelay</groupId>
+    <artifactId>slicerelay-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>slicerelay-core</artifactId>
+  <description>Data model and wire protocol</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+  </dependencies>
+</project>

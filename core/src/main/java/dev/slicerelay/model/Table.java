@@ -1,0 +1,36 @@
+package dev.slicerelay.model;
+
+import java.util.List;
+
+/**
+ * A replicated table. Column lists hold indexes into {@code columns}.
+ *
+ * @param id the source's object id, which a rename preserves
+ * @param keyColumns the primary key, or the NOT NULL unique key that replaces it
+ * @param uniqueKeys the other unique keys
+ * @param indexes the plain, non-unique indexes
+ */
+public record Table(
+        long id,
+        String namespace,
+        String name,
+        List<Column> columns,
+        List<Integer> keyColumns,
+        List<List<Integer>> uniqueKeys,
+        List<List<Integer>> indexes) {
+    public Table {
+        columns = List.copyOf(columns);
+        keyColumns = List.copyOf(keyColumns);
+        uniqueKeys = List.copyOf(uniqueKeys);
+        indexes = List.copyOf(indexes);
+    }
+
+    /** Returns the name as the rules file spells it: qualified only outside {@code public}. */
+    public String getDisplayName() {
+        return namespace.equals("public") ? name : namespace + "." + name;
+    }
+
+    public List<Column> getColumns(List<Integer> columnIndexes) {
+        return columnIndexes.stream().map(columns::get).toList();
+    }
+}

@@ -1,0 +1,127 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every message of the protocol.
+ *
+ * <p>A client opens with {@link Hello}, {@link Probe} or {@link AdminRequest}. After {@link Welcome}, the relay sends one
+ * delivery at a time: {@link Begin}, any number of {@link Chunk}s and {@link Commit}, which the office answers with
+ * {@link Ack}. Inspections, exception reports and heartbeats may be interleaved with a delivery.
+ */
+public sealed interface Message {
+    /** The protocol version, which each opening message carries on the wire. */
+    int VERSION = 1;
+
+    /**
+     * Opens an office's session.
+     *
+     * @param schemaHash {@link SchemaCodec#hashSchema} of the office's stored schema, or 0
+     * @param transferId the delivery that the office has partly spooled, or 0
+     * @param spooledChunkCount the number of chunks of that delivery in the spool
+     */
+    record Hello(
+            String officeId,
+            byte[] secret,
+            OfficeReport report,
+            long schemaHash,
+            long transferId,
+            int spooledChunkCount)
+            implements Message {}
+
+    /** Asks whether a relay is ready. It answers {@link Heartbeat} and closes the connection. */
+    record Probe() implements Message {}
+
+    /** An operator's command as JSON. The relay answers with {@link AdminResponse}s. */
+    record AdminRequest(byte[] secret, String json) implements Message {}
+
+    /** One part of the answer to an {@link AdminRequest}. */
+    record AdminResponse(String json, boolean last) implements Message {}
+
+    /**
+     * Accepts an office. All rows on the connection follow one schema, to which the office migrates in the transaction of
+     * the next delivery.
+     *
+     * @param schema null if the office's stored schema is current
+     */
+    record Welcome(@Nullable Schema schema) implements Message {}
+
+    /** Precedes the closing of a connection by the relay. */
+    record Rejection(Reason reason, String detail) implements Message {
+        /** The category of a rejection. */
+        public enum Reason {
+            /** This relay cannot serve now; another one may. */
+            UNAVAILABLE,
+            UNAUTHORIZED,
+            /** The office's position is from a history that the source no longer has. */
+            FOREIGN_HISTORY,
+            PROTOCOL_ERROR
+        }
+    }
+
+    /**
+     * Sent by each side after {@link #INTERVAL_MILLIS} without another message.
+     *
+     * @param ready false from a relay that is not current with the source: the office moves if another relay is ready
+     */
+    record Heartbeat(boolean ready) implements Message {
+        public static final int INTERVAL_MILLIS = 700;
+    }
+
+    /**
+     * Starts or resumes a delivery, which the office applies only if its position equals {@code from}.
+     *
+     * @param transferId nonzero if the delivery can resume on a later connection to the same relay
+     * @param firstChunkIndex 0 to discard the spool, otherwise the {@link Hello#spooledChunkCount} to continue from
+     * @param expectedRowCount an estimate, for progress and for choosing a strategy
+     */
+    record Begin(Position from, long transferId, int firstChunkIndex, long expectedRowCount) implements Message {}
+
+    /**
+     * Rows or keys of one table, encoded by {@link ChunkCodec}.
+     *
+     * <p>A delivery has inserts and updates in table order, then deletes in reverse table order, and names a key once. A
+     * resumed delivery is several such sequences, in which the last operation on a key decides.
+     *
+     * @param changedColumns for an update, a superset of the columns that differ from the version that the office was last
+     *     sent; null if unknown. The rows are always complete.
+     * @param rowCount may be 0
+     */
+    record Chunk(int table, Operation operation, @Nullable BitSet changedColumns, int rowCount, byte[] payload)
+            implements Message {}
+
+    /** Completes a delivery. {@code to} equals the delivery's start position in a repair of an idle office. */
+    record Commit(Position to) implements Message {}
+
+    /** Confirms that a delivery is durable. An office that fails to apply one closes the connection instead. */
+    record Ack(OfficeReport report) implements Message {}
+
+    /** Reports a change between deliveries, such as the result of a retry. */
+    record Status(OfficeReport report) implements Message {}
+
+    /** One page of the office's complete exception list, which it sends after {@link Welcome} and after a change. */
+    record ExceptionPage(boolean first, boolean last, List<ExceptionEntry> entries) implements Message {}
+
+    /** Makes the office retry its parked, held and retained rows now. */
+    record RetryParked() implements Message {}
+
+    /** Replaces the office's token. */
+    record NewToken(String token) implements Message {}
+
+    /**
+     * Asks what the office really holds. The first query of an inspection opens a read snapshot of the office database,
+     * before any later message is processed, and ends the previous inspection. Later queries read the same snapshot.
+     */
+    record InventoryRequest(long inspectionId, InventoryQuery query) implements Message {}
+
+    /** One page of the answer that {@link InventoryScanner} computes. */
+    record InventoryPage(long inspectionId, byte[] data, boolean last) implements Message {}
+
+    /** Releases the read snapshot of an inspection. */
+    record EndInspection(long inspectionId) implements Message {}
+}

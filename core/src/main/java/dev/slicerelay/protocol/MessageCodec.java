@@ -1,0 +1,224 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message.Ack;
+import dev.slicerelay.protocol.Message.AdminRequest;
+import dev.slicerelay.protocol.Message.AdminResponse;
+import dev.slicerelay.protocol.Message.Begin;
+import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Message.Commit;
+import dev.slicerelay.protocol.Message.EndInspection;
+import dev.slicerelay.protocol.Message.ExceptionPage;
+import dev.slicerelay.protocol.Message.Heartbeat;
+import dev.slicerelay.protocol.Message.Hello;
+import dev.slicerelay.protocol.Message.InventoryPage;
+import dev.slicerelay.protocol.Message.InventoryRequest;
+import dev.slicerelay.protocol.Message.NewToken;
+import dev.slicerelay.protocol.Message.Probe;
+import dev.slicerelay.protocol.Message.Rejection;
+import dev.slicerelay.protocol.Message.RetryParked;
+import dev.slicerelay.protocol.Message.Status;
+import dev.slicerelay.protocol.Message.Welcome;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Converts messages to and from frame bodies. A frame is a 4-byte big-endian length followed by the body. */
+public final class MessageCodec {
+    /** The largest body that a relay accepts as the first frame of a connection. */
+    public static final int MAX_OPENING_FRAME_BYTES = 16 * 1024;
+
+    /** The largest body that a relay accepts from an authenticated office. */
+    public static final int MAX_OFFICE_FRAME_BYTES = 1024 * 1024;
+
+    /** The largest body that an office accepts from a relay. */
+    public static final int MAX_RELAY_FRAME_BYTES = ChunkCodec.MAX_DECODED_BYTES + 1024 * 1024;
+
+    private MessageCodec() {}
+
+    public static byte[] encodeMessage(Message message) {
+        ByteWriter output = new ByteWriter(message instanceof Chunk chunk ? chunk.payload().length + 48 : 64);
+        switch (message) {
+            case Hello m ->
+                writeFields(
+                        output,
+                        1,
+                        Message.VERSION,
+                        m.officeId(),
+                        m.secret(),
+                        m.report(),
+                        m.schemaHash(),
+                        m.transferId(),
+                        m.spooledChunkCount());
+            case Probe _ -> writeFields(output, 2, Message.VERSION);
+            case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
+            case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
+            case Welcome m ->
+                writeFields(output, 5, Optional.ofNullable(m.schema()).map(SchemaCodec::encodeSchema));
+            case Rejection m -> writeFields(output, 6, m.reason(), m.detail());
+            case Heartbeat m -> writeFields(output, 7, m.ready());
+            case Begin m -> writeFields(output, 8, m.from(), m.transferId(), m.firstChunkIndex(), m.expectedRowCount());
+            case Chunk m ->
+                writeFields(
+                        output,
+                        9,
+                        m.table(),
+                        m.operation(),
+                        Optional.ofNullable(m.changedColumns()).map(BitSet::toByteArray),
+                        m.rowCount(),
+                        m.payload());
+            case Commit m -> writeFields(output, 10, m.to());
+            case Ack m -> writeFields(output, 11, m.report());
+            case Status m -> writeFields(output, 12, m.report());
+            case ExceptionPage m -> writeFields(output, 13, m.first(), m.last(), m.entries());
+            case RetryParked _ -> writeFields(output, 14);
+            case NewToken m -> writeFields(output, 15, m.token());
+            case InventoryRequest m ->
+                writeFields(output, 16, m.inspectionId(), m.query().scopes());
+            case InventoryPage m -> writeFields(output, 17, m.inspectionId(), m.data(), m.last());
+            case EndInspection m -> writeFields(output, 18, m.inspectionId());
+        }
+        return output.toByteArray();
+    }
+
+    /** Decodes a frame body, or throws {@link MalformedDataException}. */
+    public static Message decodeMessage(byte[] body) {
+        ByteReader input = new ByteReader(body);
+        int type = input.readByte();
+        if (type >= 1 && type <= 3) {
+            checkVersion(input.readVarint());
+        }
+        Message message = readMessage(type, input);
+        if (input.hasRemaining()) {
+            throw new MalformedDataException("trailing bytes after a message of type " + type);
+        }
+        return message;
+    }
+
+    private static Message readMessage(int type, ByteReader input) {
+        return switch (type) {
+            case 1 ->
+                new Hello(
+                        input.readString(),
+                        input.readBytes(),
+                        readReport(input),
+                        input.readVarint(),
+                        input.readVarint(),
+                        readCount(input));
+            case 2 -> new Probe();
+            case 3 -> new AdminRequest(input.readBytes(), input.readString());
+            case 4 -> new AdminResponse(input.readString(), input.readBoolean());
+            case 5 -> new Welcome(input.readBoolean() ? SchemaCodec.decodeSchema(input.readBytes()) : null);
+            case 6 -> new Rejection(input.readEnum(Rejection.Reason.values()), input.readString());
+            case 7 -> new Heartbeat(input.readBoolean());
+            case 8 -> new Begin(readPosition(input), input.readVarint(), readCount(input), input.readVarint());
+            case 9 ->
+                new Chunk(
+                        readCount(input),
+                        input.readEnum(Operation.values()),
+                        input.readBoolean() ? BitSet.valueOf(input.readBytes()) : null,
+                        input.readInt(ChunkCodec.MAX_ROW_COUNT),
+                        input.readBytes());
+            case 10 -> new Commit(readPosition(input));
+            case 11 -> new Ack(readReport(input));
+            case 12 -> new Status(readReport(input));
+            case 13 ->
+                new ExceptionPage(input.readBoolean(), input.readBoolean(), input.readList(() -> readEntry(input)));
+            case 14 -> new RetryParked();
+            case 15 -> new NewToken(input.readString());
+            case 16 ->
+                new InventoryRequest(input.readVarint(), new InventoryQuery(input.readList(() -> readScope(input))));
+            case 17 -> new InventoryPage(input.readVarint(), input.readBytes(), input.readBoolean());
+            case 18 -> new EndInspection(input.readVarint());
+            default -> throw new MalformedDataException("unknown message type " + type);
+        };
+    }
+
+    private static void writeFields(ByteWriter output, Object... fields) {
+        for (Object field : fields) {
+            switch (field) {
+                case Number value -> output.writeVarint(value.longValue());
+                case Boolean value -> output.writeBoolean(value);
+                case byte[] value -> output.writeBytes(value);
+                case Enum<?> value -> output.writeVarint(value.ordinal());
+                case String value -> output.writeString(value);
+                case Optional<?> value -> {
+                    output.writeBoolean(value.isPresent());
+                    value.ifPresent(present -> writeFields(output, present));
+                }
+                case List<?> value -> output.writeList(value, element -> writeFields(output, element));
+                case Position value -> writeFields(output, value.epoch(), value.horizon(), value.createdMicros());
+                case OfficeReport value ->
+                    writeFields(
+                            output,
+                            value.position(),
+                            value.rowCount(),
+                            value.parkedCount(),
+                            value.heldCount(),
+                            value.retainedCount(),
+                            value.auditRequested(),
+                            value.error());
+                case ExceptionEntry value ->
+                    writeFields(output, value.table(), value.key(), value.state(), value.reason(), value.blocker());
+                case InventoryQuery.Scope value ->
+                    writeFields(
+                            output,
+                            value.table(),
+                            value.depth(),
+                            Arrays.stream(value.buckets()).boxed().toList(),
+                            value.splitBits() + 1);
+                default -> throw new IllegalArgumentException("no encoding for " + field.getClass());
+            }
+        }
+    }
+
+    private static void checkVersion(long version) {
+        if (version != Message.VERSION) {
+            throw new MalformedDataException(
+                    "protocol version " + version + " is not supported, expected " + Message.VERSION);
+        }
+    }
+
+    private static int readCount(ByteReader input) {
+        return input.readInt(Integer.MAX_VALUE);
+    }
+
+    private static Position readPosition(ByteReader input) {
+        return new Position(input.readVarint(), input.readVarint(), input.readVarint());
+    }
+
+    private static OfficeReport readReport(ByteReader input) {
+        return new OfficeReport(
+                readPosition(input),
+                input.readVarint(),
+                input.readVarint(),
+                input.readVarint(),
+                input.readVarint(),
+                input.readBoolean(),
+                input.readString());
+    }
+
+    private static ExceptionEntry readEntry(ByteReader input) {
+        return new ExceptionEntry(
+                input.readString(),
+                input.readList(input::readString),
+                input.readEnum(ExceptionEntry.State.values()),
+                input.readString(),
+                input.readString());
+    }
+
+    private static InventoryQuery.Scope readScope(ByteReader input) {
+        return new InventoryQuery.Scope(
+                readCount(input),
+                input.readInt(InventoryQuery.MAX_DEPTH),
+                input.readList(() -> readCount(input)).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray(),
+                input.readInt(InventoryQuery.MAX_DEPTH) - 1);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.Position;
+
+/**
+ * An office's committed state.
+ *
+ * @param rowCount the number of replicated rows in the office database
+ * @param auditRequested true if something other than a delivery may have changed replicated rows since the last inspection
+ * @param error why the last delivery could not be applied, or empty
+ */
+public record OfficeReport(
+        Position position,
+        long rowCount,
+        long parkedCount,
+        long heldCount,
+        long retainedCount,
+        boolean auditRequested,
+        String error) {}

@@ -1,0 +1,94 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import java.util.List;
+
+/** The binary form of a {@link Schema}, on the wire and in an office database. */
+public final class SchemaCodec {
+    private SchemaCodec() {}
+
+    public static long hashSchema(Schema schema) {
+        return Hashing.hashBytes(encodeSchema(schema));
+    }
+
+    public static byte[] encodeSchema(Schema schema) {
+        ByteWriter output = new ByteWriter();
+        output.writeFixedLong(schema.catalogId());
+        output.writeList(schema.tables(), table -> writeTable(output, table));
+        output.writeList(schema.foreignKeys(), key -> {
+            output.writeVarint(key.childTable());
+            output.writeVarint(key.parentTable());
+            output.writeString(key.name());
+            writeIndexes(output, key.childColumns());
+            writeIndexes(output, key.parentColumns());
+        });
+        return output.toByteArray();
+    }
+
+    public static Schema decodeSchema(byte[] bytes) {
+        ByteReader input = new ByteReader(bytes);
+        long catalogId = input.readFixedLong();
+        List<Table> tables = input.readList(() -> readTable(input));
+        List<ForeignKey> foreignKeys = input.readList(() -> {
+            int child = input.readInt(tables.size() - 1);
+            int parent = input.readInt(tables.size() - 1);
+            return new ForeignKey(
+                    input.readString(),
+                    child,
+                    readIndexes(input, tables.get(child).columns()),
+                    parent,
+                    readIndexes(input, tables.get(parent).columns()));
+        });
+        return new Schema(catalogId, tables, foreignKeys);
+    }
+
+    private static void writeTable(ByteWriter output, Table table) {
+        output.writeList(table.columns(), column -> {
+            output.writeVarint(column.id());
+            output.writeString(column.name());
+            output.writeVarint(column.kind().ordinal());
+            output.writeSigned(column.scale());
+            output.writeString(column.sqlType());
+            output.writeBoolean(column.notNull());
+        });
+        output.writeVarint(table.id());
+        output.writeString(table.namespace());
+        output.writeString(table.name());
+        writeIndexes(output, table.keyColumns());
+        output.writeList(table.uniqueKeys(), key -> writeIndexes(output, key));
+        output.writeList(table.indexes(), index -> writeIndexes(output, index));
+    }
+
+    private static Table readTable(ByteReader input) {
+        List<Column> columns = input.readList(() -> new Column(
+                input.readInt(Integer.MAX_VALUE),
+                input.readString(),
+                input.readEnum(ValueKind.values()),
+                (int) input.readSigned(),
+                input.readString(),
+                input.readBoolean()));
+        return new Table(
+                input.readVarint(),
+                input.readString(),
+                input.readString(),
+                columns,
+                readIndexes(input, columns),
+                input.readList(() -> readIndexes(input, columns)),
+                input.readList(() -> readIndexes(input, columns)));
+    }
+
+    private static void writeIndexes(ByteWriter output, List<Integer> indexes) {
+        output.writeList(indexes, index -> output.writeVarint(index));
+    }
+
+    private static List<Integer> readIndexes(ByteReader input, List<Column> columns) {
+        return input.readList(() -> input.readInt(columns.size() - 1));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.model.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What operators can ask of a running relay. Thread-safe; the methods that read rows block. */
+public interface RelayOperations {
+    /**
+     * The state of the relay.
+     *
+     * @param detail why the relay is not ready and what to do, or empty
+     * @param changeCount the number of row changes received since the process started
+     */
+    record RelayState(
+            boolean ready, String detail, Position position, long rowCount, long changeCount, long memoryBytes) {}
+
+    /** How a row differs from the slice. */
+    enum DifferenceKind {
+        MISSING,
+        EXTRA,
+        CHANGED
+    }
+
+    /** One differing row. {@code inRelay} is true if the relay differs from the source, and false if the office does. */
+    record Difference(String table, List<String> key, DifferenceKind kind, boolean inRelay) {}
+
+    /** The result of a verification, with at most the first 1,000 of {@code differenceCount} differences. */
+    record Verification(long rowCount, long differenceCount, List<Difference> differences, boolean repaired) {}
+
+    /** The chain of rules and references that puts a row in a slice, or the reasons why none does, a line each. */
+    record RowExplanation(boolean inSlice, List<String> lines) {}
+
+    RelayState getState();
+
+    List<SessionStatus> listSessions();
+
+    /** Asks a connected office to retry now. Returns false if it is not connected to this relay. */
+    boolean retryParked(String officeId);
+
+    /** Counts the office's slice by table display name, at its position if this relay can, else at the latest horizon. */
+    Map<String, Long> countLedgerRows(String officeId, Position position);
+
+    /** Lists the keys that {@link #countLedgerRows} counts, each as its values in PostgreSQL's text form. */
+    void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer);
+
+    RowExplanation explainRow(String officeId, String table, List<String> key);
+
+    /** Compares a connected office with this relay, and this relay with the source. */
+    Verification verifyOffice(String officeId, boolean repair);
+}

@@ -1,0 +1,42 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import java.util.List;
+
+/**
+ * Receives the source's rows and changes, on the capture thread.
+ *
+ * <p>The calls between two {@link #commitBatch} calls take the receiver from one horizon to a later one. The last call for
+ * a key decides, so the feed may repeat a batch that a lost connection interrupted. Horizons are committed one by one,
+ * empty ones included, except across a table copy.
+ */
+public interface ChangeSink {
+    /** Discards all state, an uncommitted batch included. {@link #loadRows} calls and one commit follow. */
+    void beginRebuild(Definition definition);
+
+    /** Adds rows with distinct keys during a rebuild. Unlike the other methods, several threads call it at once. */
+    void loadRows(int table, List<byte[]> images);
+
+    /** Inserts or replaces a row. An image equal to the stored one has no effect. */
+    void upsertRow(int table, byte[] image);
+
+    /** Deletes a row, if it exists. */
+    void deleteRow(int table, byte[] key);
+
+    /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
+    void replaceTable(int table);
+
+    void commitBatch(Position position);
+
+    /**
+     * States that the last committed batch includes every transaction that committed before {@code asOfNanos}, a
+     * {@link System#nanoTime} value. Called after every poll that finds so, on an idle source too.
+     *
+     * @param history valid at or after {@code asOfNanos}
+     */
+    void confirmCurrent(long asOfNanos, History history);
+
+    /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */
+    void reportBlocked(String reason);
+}

@@ -1,0 +1,34 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.protocol.Message;
+import java.util.concurrent.Executor;
+
+/** The relay's end of one office connection. One thread owns it: all methods except {@link #execute} run there. */
+public interface Link extends Executor {
+    /** Queues a message until {@link #flush}. */
+    void send(Message message);
+
+    void flush();
+
+    /** Returns false while the outbound buffer is above its limit. */
+    boolean isWritable();
+
+    /** Stops or resumes reading from the peer. */
+    void setReading(boolean reading);
+
+    /** Runs {@code task} on the owning thread after {@code delayNanos}. */
+    void schedule(Runnable task, long delayNanos);
+
+    /** Flushes what can be sent promptly and closes the connection. */
+    void close();
+
+    /** Receives the events of a link, on the thread that owns it. */
+    interface Listener {
+        void onMessage(Message message);
+
+        void onWritable();
+
+        /** Called exactly once, whichever side closed the connection. */
+        void onClosed();
+    }
+}

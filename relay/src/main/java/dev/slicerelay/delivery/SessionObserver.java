@@ -1,0 +1,16 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.protocol.Message;
+import java.util.concurrent.CompletableFuture;
+
+/** Receives what sessions learn about offices. Called on link threads, so no method may block. */
+public interface SessionObserver {
+    /** Stores one page of an office's exception list. The session limits the pages whose result is incomplete. */
+    CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page);
+
+    /** Reports an acknowledged delivery. */
+    void onDelivered(long rowCount, long byteCount, long lagMillis);
+
+    /** Reports the final status of a session, which may have been rejected for its history. */
+    void onSessionClosed(SessionStatus status);
+}

@@ -1,0 +1,35 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Row;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One compiled rule, which selects rows of {@code table}.
+ *
+ * @param line the rule's line in the rules file
+ */
+public record Rule(int table, Selector selector, @Nullable Filter filter, int line) {
+    /** Decides for which offices a row is selected. */
+    public sealed interface Selector {}
+
+    /** Selects a row for every office. */
+    public record AllOffices() implements Selector {}
+
+    /** Selects a row for the office whose id equals {@code column}. */
+    public record OfficeColumn(int column) implements Selector {}
+
+    /** Selects the children of selected rows through {@code foreignKey}, an index into the schema's foreign keys. */
+    public record ChildOf(int foreignKey) implements Selector {}
+
+    /** Selects the parents of selected rows through {@code foreignKey}, an index into the schema's foreign keys. */
+    public record ParentOf(int foreignKey) implements Selector {}
+
+    /**
+     * A {@code where} predicate.
+     *
+     * @param sql the predicate with the current, quoted and unqualified column names
+     * @param predicate thread-safe; true exactly when PostgreSQL evaluates {@code sql} to true
+     */
+    public record Filter(String sql, Predicate<Row> predicate) {}
+}

@@ -1,0 +1,17 @@
+package dev.slicerelay.store;
+
+/**
+ * Immutable sets of office slots by id. Thread-safe and lock-free. An id stays valid until the horizons at which a row
+ * had it are released.
+ */
+public interface OfficeSets {
+    int EMPTY = 0;
+
+    /** The set of every slot, including those allocated later. */
+    int ALL = 1;
+
+    boolean containsOffice(int set, int slot);
+
+    /** Overwrites all of {@code words} with the first {@code 64 * words.length} bits of the set. */
+    void copyWords(int set, long[] words);
+}

@@ -1,0 +1,18 @@
+package dev.slicerelay.store;
+
+/**
+ * Immutable row versions by address. Thread-safe and lock-free. An address stays readable until the horizons at which
+ * it was current are released. Damaged data fails with {@link dev.slicerelay.model.MalformedDataException}.
+ */
+public interface RowImages {
+    /** The address of a row that does not exist. */
+    long ABSENT = 0;
+
+    byte[] readImage(long address);
+
+    /** Returns the horizon of the batch that wrote this version. */
+    long getChangedHorizon(long address);
+
+    /** Returns the horizon since which the row's key had existed continuously when this version was written. */
+    long getCreatedHorizon(long address);
+}
