@@ -1,0 +1,63 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.RowSource;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An office's replicated tables, position and exceptions. One thread at a time calls it; only an {@link Inspection} may
+ * be used concurrently. A method that fails throws {@link OfficeDatabaseException}, changes nothing and may be called
+ * again: a lost database connection is reopened.
+ */
+public interface OfficeDatabase extends AutoCloseable {
+    /** Returns the committed state, and checks for writes by other connections. It is cheap enough for every delivery. */
+    OfficeReport getReport();
+
+    /** Returns the schema of the last delivery, or null before the first. */
+    @Nullable
+    Schema getSchema();
+
+    /**
+     * Migrates to {@code schema}, applies {@code chunks} and stores the position, in one durable transaction. Fails if
+     * the stored position is not {@code from}. The message of a failure becomes {@link OfficeReport#error}.
+     *
+     * @param to called after the last chunk, so a delivery can be applied while it streams in
+     * @param chunks may be iterated several times. An exception from it rolls the transaction back and propagates.
+     * @param expectedRowCount an estimate of the rows in {@code chunks}, which affects only speed
+     */
+    void applyDelivery(
+            Schema schema, Position from, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount);
+
+    /** Retries the parked, held and retained rows in one transaction. Returns at once if there are none. */
+    void retryExceptions();
+
+    /** Returns a number that changes, during the life of this object, whenever the exception list does. */
+    long getExceptionVersion();
+
+    /** Returns up to {@code limit} exceptions after {@code cursor}, which is 0 for the first page. */
+    ExceptionPage readExceptions(long cursor, int limit);
+
+    /** Opens a read snapshot, before returning, of the office's inventory projected on {@code schema}. */
+    Inspection openInspection(Schema schema);
+
+    @Override
+    void close();
+
+    /** One page of the exception list. */
+    record ExceptionPage(List<ExceptionEntry> entries, long nextCursor, boolean last) {}
+
+    /**
+     * The office's rows overlaid with its exceptions: a parked or held insert or update is present with its pending
+     * image, and a parked delete or retained row is absent. Any one thread may scan and close it.
+     */
+    interface Inspection extends RowSource, AutoCloseable {
+        @Override
+        void close();
+    }
+}
