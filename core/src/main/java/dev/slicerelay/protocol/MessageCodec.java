@@ -23,6 +23,7 @@ import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.Message.RetryParked;
 import dev.slicerelay.protocol.Message.Status;
 import dev.slicerelay.protocol.Message.Welcome;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -63,15 +64,10 @@ public final class MessageCodec {
             case Rejection m -> writeFields(output, 6, m.reason(), m.detail());
             case Heartbeat m -> writeFields(output, 7, m.ready());
             case Begin m -> writeFields(output, 8, m.from(), m.transferId(), m.firstChunkIndex(), m.expectedRowCount());
-            case Chunk m ->
-                writeFields(
-                        output,
-                        9,
-                        m.table(),
-                        m.operation(),
-                        Optional.ofNullable(m.changedColumns()).map(BitSet::toByteArray),
-                        m.rowCount(),
-                        m.payload());
+            case Chunk m -> {
+                writeChunkHeader(output, m);
+                output.writeRaw(m.payload(), 0, m.payload().length);
+            }
             case Commit m -> writeFields(output, 10, m.to());
             case Ack m -> writeFields(output, 11, m.report());
             case Status m -> writeFields(output, 12, m.report());
@@ -84,6 +80,25 @@ public final class MessageCodec {
             case EndInspection m -> writeFields(output, 18, m.inspectionId());
         }
         return output.toByteArray();
+    }
+
+    /** Returns the consecutive parts of a frame. A chunk's payload is not copied, since many connections share it. */
+    public static List<byte[]> encodeFrame(Message message) {
+        if (message instanceof Chunk chunk) {
+            ByteWriter header = new ByteWriter();
+            writeChunkHeader(header, chunk);
+            return List.of(prependLength(header.toByteArray(), chunk.payload().length), chunk.payload());
+        }
+        return List.of(prependLength(encodeMessage(message), 0));
+    }
+
+    /** Returns the body length that a frame declares, or throws {@link MalformedDataException}. */
+    public static int checkFrameLength(int length, int maximum) {
+        if (length < 1 || length > maximum) {
+            throw new MalformedDataException(
+                    "frame length " + Integer.toUnsignedString(length) + " is outside 1.." + maximum);
+        }
+        return length;
     }
 
     /** Decodes a frame body, or throws {@link MalformedDataException}. */
@@ -137,6 +152,20 @@ public final class MessageCodec {
             case 18 -> new EndInspection(input.readVarint());
             default -> throw new MalformedDataException("unknown message type " + type);
         };
+    }
+
+    private static byte[] prependLength(byte[] bytes, int followingLength) {
+        return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                .putInt(bytes.length + followingLength)
+                .put(bytes)
+                .array();
+    }
+
+    private static void writeChunkHeader(ByteWriter output, Chunk chunk) {
+        Optional<byte[]> changedColumns =
+                Optional.ofNullable(chunk.changedColumns()).map(BitSet::toByteArray);
+        writeFields(
+                output, 9, chunk.table(), chunk.operation(), changedColumns, chunk.rowCount(), chunk.payload().length);
     }
 
     private static void writeFields(ByteWriter output, Object... fields) {

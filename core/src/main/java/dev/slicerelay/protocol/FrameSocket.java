@@ -1,0 +1,101 @@
+package dev.slicerelay.protocol;
+
+import dev.slicerelay.model.MalformedDataException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A client's blocking connection to a relay. One thread may read while another writes, and any thread may close it. */
+public final class FrameSocket implements AutoCloseable {
+    private final Socket socket;
+    private final InputStream input;
+    private final OutputStream output;
+    private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
+
+    private @Nullable ByteBuffer body;
+    private long silenceMillis;
+
+    FrameSocket(Socket socket, InputStream input, OutputStream output) {
+        this.socket = socket;
+        this.input = input;
+        this.output = output;
+    }
+
+    public void writeMessage(Message message) throws IOException {
+        for (byte[] part : MessageCodec.encodeFrame(message)) {
+            writeBytes(part);
+        }
+    }
+
+    /** Writes bytes that are already framed. */
+    public void writeBytes(byte[] bytes) throws IOException {
+        output.write(bytes);
+    }
+
+    /** Returns the next message, or throws {@link SocketTimeoutException} after {@code timeoutMillis} without data. */
+    public Message readMessage(int timeoutMillis) throws IOException {
+        Message message = pollMessage(timeoutMillis);
+        if (message == null) {
+            throw new SocketTimeoutException("the relay sent nothing for " + timeoutMillis + " ms");
+        }
+        return message;
+    }
+
+    /** Returns the next message, or null after {@code timeoutMillis} without data. The next call continues a frame. */
+    public @Nullable Message pollMessage(int timeoutMillis) throws IOException {
+        socket.setSoTimeout(timeoutMillis);
+        try {
+            if (body == null) {
+                fillBuffer(header);
+                body = ByteBuffer.allocate(
+                        MessageCodec.checkFrameLength(header.getInt(0), MessageCodec.MAX_RELAY_FRAME_BYTES));
+                header.clear();
+            }
+            byte[] bytes = fillBuffer(body);
+            body = null;
+            return MessageCodec.decodeMessage(bytes);
+        } catch (SocketTimeoutException _) {
+            silenceMillis += timeoutMillis;
+            return null;
+        } catch (MalformedDataException e) {
+            throw new IOException("the relay sent a malformed frame: " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * Returns the sum of the timeouts that expired since data last arrived. It excludes time in which this process was
+     * busy or suspended, which says nothing about the relay.
+     */
+    public long getSilenceMillis() {
+        return silenceMillis;
+    }
+
+    /** Closes the TCP socket. A TLS closure alert could block behind a stalled write, and frames delimit themselves. */
+    @Override
+    public void close() {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Both buffers come from ByteBuffer.allocate.
+    private byte[] fillBuffer(ByteBuffer buffer) throws IOException {
+        while (buffer.hasRemaining()) {
+            int byteCount = input.read(buffer.array(), buffer.position(), buffer.remaining());
+            if (byteCount < 0) {
+                throw new EOFException("the relay closed the connection");
+            }
+            buffer.position(buffer.position() + byteCount);
+            silenceMillis = 0;
+        }
+        return buffer.array();
+    }
+}

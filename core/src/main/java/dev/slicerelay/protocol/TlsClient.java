@@ -1,0 +1,83 @@
+package dev.slicerelay.protocol;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
+
+/** Opens TLS 1.3 connections to relays that hold the private key of one pinned certificate. Thread-safe. */
+public final class TlsClient {
+    public static final String PROTOCOL = "TLSv1.3";
+
+    private static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
+
+    private final SSLContext context;
+    private final SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
+
+    /** Trusts only the certificate whose SHA-256 hash is {@code fingerprint}. */
+    public TlsClient(String fingerprint) {
+        try {
+            context = SSLContext.getInstance(PROTOCOL);
+            context.init(new KeyManager[0], new TrustManager[] {new PinnedTrustManager(fingerprint)}, null);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot initialize " + PROTOCOL, e);
+        }
+        parameters.setNamedGroups(new String[] {"x25519"});
+        parameters.setServerNames(List.of(new SNIHostName(getServerName(fingerprint))));
+    }
+
+    /** Returns the server name (SNI) that selects one of a relay's certificates. It is never resolved. */
+    public static String getServerName(String fingerprint) {
+        return fingerprint.substring(0, 16) + ".slicerelay.invalid";
+    }
+
+    /** Connects and completes the handshake. {@code timeoutMillis} limits each wait for the relay. */
+    public FrameSocket connect(Endpoint relay, int timeoutMillis) throws IOException {
+        Socket socket = new Socket();
+        try {
+            socket.setTcpNoDelay(true);
+            socket.setSoTimeout(timeoutMillis);
+            socket.connect(relay.resolveAddress(), timeoutMillis);
+            SSLSocket tls =
+                    (SSLSocket) context.getSocketFactory().createSocket(socket, relay.host(), relay.port(), true);
+            tls.setSSLParameters(parameters);
+            tls.startHandshake();
+            return new FrameSocket(socket, tls.getInputStream(), tls.getOutputStream());
+        } catch (IOException | RuntimeException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    /** Ignores names and validity dates, so that neither a new address nor a wrong clock disconnects an office. */
+    private record PinnedTrustManager(String fingerprint) implements X509TrustManager {
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+            String actual = Token.computeDigest(chain[0].getEncoded());
+            if (!actual.equals(fingerprint)) {
+                throw new CertificateException(
+                        "wrong relay identity: its certificate has fingerprint " + actual + ", expected " + fingerprint
+                                + "; check that the relay and the token belong to the same source");
+            }
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+            throw new CertificateException("client certificates are not supported");
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return new X509Certificate[0];
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.slicerelay.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An office's credential.
+ *
+ * @param installationId the random id of the installation in the source that issued the token
+ * @param secret {@link #SECRET_BYTES} random bytes in hexadecimal
+ * @param fingerprint the SHA-256 hash of the relays' certificate in hexadecimal
+ */
+public record Token(String officeId, long installationId, String secret, String fingerprint) {
+    public static final int SECRET_BYTES = 32;
+
+    private static final String PREFIX = "slicerelay1";
+    private static final Pattern SYNTAX =
+            Pattern.compile(PREFIX + ":((?:[\\w.*+-]|%[0-9A-F]{2})*+):([0-9a-f]{16}):([0-9a-f]{64}):([0-9a-f]{64})");
+    private static final HexFormat HEX = HexFormat.of();
+
+    /** Parses the result of {@link #formatLine}, or throws a {@link ConfigurationException} that does not repeat it. */
+    public static Token parse(String line) {
+        Matcher matcher = SYNTAX.matcher(line.strip());
+        if (!matcher.matches()) {
+            throw new ConfigurationException("invalid token: expected the complete line that 'slicerelay token create'"
+                    + " prints, which starts with '" + PREFIX + ":' in this version");
+        }
+        return new Token(
+                URLDecoder.decode(matcher.group(1), UTF_8),
+                HexFormat.fromHexDigitsToLong(matcher.group(2)),
+                matcher.group(3),
+                matcher.group(4));
+    }
+
+    /** Reads a token file, or throws {@link ConfigurationException}. */
+    public static Token readFile(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            return parse(new String(input.readNBytes(MessageCodec.MAX_OPENING_FRAME_BYTES), UTF_8));
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot read token file " + file + ": " + e, e);
+        } catch (ConfigurationException e) {
+            throw new ConfigurationException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the SHA-256 hash of a secret or certificate in hexadecimal. */
+    public static String computeDigest(byte[] bytes) {
+        try {
+            return HEX.formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */
+    public void writeFile(Path file) throws IOException {
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path directory = requireNonNull(target.getParent());
+        Path temporary = Files.createTempFile(directory, ".token", ".tmp");
+        try {
+            Files.writeString(temporary, formatLine() + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        // Windows cannot open a directory.
+        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            try (FileChannel channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+        }
+    }
+
+    public byte[] getSecretBytes() {
+        return HEX.parseHex(secret);
+    }
+
+    /** Returns the token, including its secret, as one line of ASCII without a line terminator. */
+    public String formatLine() {
+        return String.join(
+                ":", PREFIX, URLEncoder.encode(officeId, UTF_8), HEX.toHexDigits(installationId), secret, fingerprint);
+    }
+
+    /** Omits the secret. */
+    @Override
+    public String toString() {
+        return "Token[officeId=" + officeId + "]";
+    }
+}
