@@ -1,0 +1,97 @@
+package dev.slicerelay.source;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.slicerelay.model.PostgresUrl;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Connections to the source database. Each has the same session settings, whatever the role's and database's defaults
+ * are, so that values have one text form. Its search path is {@code pg_catalog} only. Thread-safe.
+ */
+public final class Source implements AutoCloseable {
+    /** Bounds the wait for any reply. A caller with a longer query uses {@link Connection#setNetworkTimeout}. */
+    private static final int SOCKET_TIMEOUT_SECONDS = 30;
+
+    private static final int CONNECT_TIMEOUT_SECONDS = 10;
+    private static final int POOL_SIZE = 4;
+    private static final String SESSION_SETTINGS = Sql.loadResource(Source.class, "session-settings.sql");
+
+    private final PostgresUrl url;
+    private final Properties properties;
+    private final HikariDataSource pool = new HikariDataSource();
+    private volatile boolean connectedOnce;
+
+    private Source(PostgresUrl url) {
+        this.url = url;
+        properties = url.properties();
+        properties.putIfAbsent("ApplicationName", "slicerelay");
+        properties.putIfAbsent("tcpKeepAlive", "true");
+        properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
+        properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
+        pool.setPoolName("source");
+        pool.setJdbcUrl(url.jdbcUrl());
+        pool.setDataSourceProperties(properties);
+        pool.setConnectionInitSql(SESSION_SETTINGS);
+        pool.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
+        pool.setMaximumPoolSize(POOL_SIZE);
+        pool.setMinimumIdle(0);
+        pool.setInitializationFailTimeout(-1);
+        pool.setConnectionTimeout(TimeUnit.SECONDS.toMillis(CONNECT_TIMEOUT_SECONDS));
+    }
+
+    /** Parses {@code url}, a libpq URI or a JDBC URL, without connecting. */
+    public static Source open(String url) {
+        return new Source(PostgresUrl.parse(url));
+    }
+
+    /** Borrows a pooled connection for short work. The caller must not change session settings. */
+    public Connection getConnection() throws SQLException {
+        if (!connectedOnce) {
+            // The pool retries until its timeout, whereas a wrong address or password must fail immediately.
+            return openConnection();
+        }
+        try {
+            return pool.getConnection();
+        } catch (SQLException e) {
+            throw createConnectionError(e.getCause() instanceof SQLException cause ? cause : e);
+        }
+    }
+
+    /** Opens a dedicated connection. */
+    public Connection openConnection() throws SQLException {
+        Connection connection;
+        try {
+            connection = DriverManager.getConnection(url.jdbcUrl(), properties);
+        } catch (SQLException e) {
+            throw createConnectionError(e);
+        }
+        try {
+            Sql.executeScript(connection, SESSION_SETTINGS);
+        } catch (SQLException e) {
+            connection.close();
+            throw createConnectionError(e);
+        }
+        connectedOnce = true;
+        return connection;
+    }
+
+    private SQLException createConnectionError(SQLException cause) {
+        return new SQLException(
+                "cannot connect to the source " + url + ": " + cause.getMessage(), cause.getSQLState(), cause);
+    }
+
+    /** Returns the URL without the password. */
+    @Override
+    public String toString() {
+        return url.toString();
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+}
