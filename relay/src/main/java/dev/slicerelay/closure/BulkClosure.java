@@ -1,0 +1,167 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.closure.Slices.NOT_FOUND;
+
+import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.PagedMemory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Builds the indexes, edges and office sets of a load in whole-table passes. Indexing and linking run in parallel. */
+final class BulkClosure {
+    private static final int ROWS_PER_TASK = 1 << 16;
+
+    /** Marks a reference to a value without an id. The parallel pass cannot create one. */
+    private static final int MISSING_VALUE = -2;
+
+    private final List<TableGraph> tables;
+    private final boolean isParallel;
+
+    BulkClosure(List<TableGraph> tables) {
+        this.tables = tables;
+        isParallel = tables.stream().mapToLong(TableGraph::getRowLimit).sum() > ROWS_PER_TASK;
+    }
+
+    void buildGraph(List<Stage> stages) {
+        runTasks(tables, BulkClosure::indexRows);
+        List<Runnable> tasks = new ArrayList<>();
+        for (TableGraph table : tables) {
+            int rowLimit = table.getRowLimit();
+            table.edges.forEach(edge -> edge.reserveRows(rowLimit));
+            table.masks.forEach(mask -> mask.reserveRows(rowLimit));
+            if (!table.edges.isEmpty() || !table.masks.isEmpty()) {
+                IntStream.range(0, Math.ceilDiv(rowLimit, ROWS_PER_TASK))
+                        .map(task -> task * ROWS_PER_TASK)
+                        .forEach(row ->
+                                tasks.add(() -> linkRows(table, row, row + Math.min(ROWS_PER_TASK, rowLimit - row))));
+            }
+        }
+        runTasks(tasks, Runnable::run);
+        tables.forEach(BulkClosure::addMissingValues);
+        runTasks(
+                tables.stream().flatMap(table -> table.edges.stream()).toList(),
+                edge -> edge.linkAllChildren(
+                        tables.get(edge.foreignKey.childTable()).getRowLimit()));
+        for (Stage stage : stages) {
+            stage.layers().forEach(BulkClosure::buildInputMultisets);
+            stage.loadSets();
+        }
+    }
+
+    private <T> void runTasks(List<T> items, Consumer<T> action) {
+        (isParallel ? items.parallelStream() : items.stream()).forEach(action);
+    }
+
+    private static void indexRows(TableGraph table) {
+        table.index.finishLoad();
+        RowReader reader = new RowReader(table.table.columns());
+        for (KeyDomain.Secondary domain : table.domains) {
+            for (int row = 0; row < table.getRowLimit(); row++) {
+                domain.updateRow(row, reader.wrap(table.readImage(row)));
+            }
+        }
+    }
+
+    private static void linkRows(TableGraph table, int fromRow, int toRow) {
+        RowReader reader = new RowReader(table.table.columns());
+        List<ReferenceKey> encoders =
+                table.edges.stream().map(Edge::createEncoder).toList();
+        var evaluators = table.masks.stream().map(RuleMask::createEvaluator).toList();
+        byte[][] previousKeys = new byte[encoders.size()][];
+        for (int row = fromRow; row < toRow; row++) {
+            reader.wrap(table.readImage(row));
+            for (int index = 0; index < encoders.size(); index++) {
+                Edge edge = table.edges.get(index);
+                byte[] key = encoders.get(index).encodeChild(reader);
+                if (key != null) {
+                    // Siblings are usually adjacent, which saves their look-ups.
+                    int value = Arrays.equals(key, previousKeys[index])
+                            ? edge.getValue(row - 1)
+                            : edge.domain.index().findId(key);
+                    edge.setValue(row, value == NOT_FOUND ? MISSING_VALUE : value);
+                }
+                previousKeys[index] = key;
+            }
+            for (int index = 0; index < evaluators.size(); index++) {
+                table.masks.get(index).setValue(row, evaluators.get(index).applyAsInt(reader));
+            }
+        }
+    }
+
+    private static void addMissingValues(TableGraph table) {
+        RowReader reader = new RowReader(table.table.columns());
+        for (Edge edge : table.edges) {
+            for (int row = 0; row < table.getRowLimit(); row++) {
+                if (edge.getValue(row) == MISSING_VALUE) {
+                    edge.setValue(row, edge.resolveValue(reader.wrap(table.readImage(row))));
+                }
+            }
+        }
+    }
+
+    private static void buildInputMultisets(Layer layer) {
+        Map<PagedArray, List<Flow.ToParent>> groups = new LinkedHashMap<>();
+        for (Flow input : layer.inputs) {
+            if (input instanceof Flow.ToParent flow) {
+                groups.computeIfAbsent(flow.handles(), _ -> new ArrayList<>()).add(flow);
+            }
+        }
+        groups.values().forEach(BulkClosure::buildMultisets);
+    }
+
+    /**
+     * Groups the children's sets by value with a counting sort, and creates each multiset at its final size. Growing all
+     * of them together would leave every smaller block on the free lists.
+     */
+    private static void buildMultisets(List<Flow.ToParent> flows) {
+        Flow.ToParent first = flows.getFirst();
+        int valueLimit = first.edge().domain.index().getIdLimit();
+        try (PagedMemory temporary = new PagedMemory()) {
+            PagedArray offsets = temporary.createArray();
+            PagedArray sortedSets = temporary.createArray();
+            visitReferences(flows, (value, _) -> offsets.setInt(value, offsets.getInt(value) + 1));
+            int offset = 0;
+            for (int value = 0; value < valueLimit; value++) {
+                int count = offsets.getInt(value);
+                offsets.setInt(value, offset);
+                offset = Math.addExact(offset, count);
+            }
+            visitReferences(flows, (value, set) -> {
+                int index = offsets.getInt(value);
+                sortedSets.setInt(index, set);
+                offsets.setInt(value, index + 1);
+            });
+            int start = 0;
+            for (int value = 0; value < valueLimit; value++) {
+                int end = offsets.getInt(value);
+                if (end > start) {
+                    first.handles().setInt(value, first.multisets().createMultiset(sortedSets, start, end));
+                }
+                start = end;
+            }
+        }
+    }
+
+    @FunctionalInterface
+    private interface ReferenceConsumer {
+        void accept(int value, int childSet);
+    }
+
+    private static void visitReferences(List<Flow.ToParent> flows, ReferenceConsumer consumer) {
+        for (Flow.ToParent flow : flows) {
+            for (int row = 0; row < flow.source().table.getRowLimit(); row++) {
+                int value = flow.edge().getValue(row);
+                if (value != NOT_FOUND) {
+                    consumer.accept(value, flow.source().getSet(row));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.closure.Slices.NOT_FOUND;
+import static dev.slicerelay.store.OfficeSets.EMPTY;
+
+import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.SetMultisets;
+import dev.slicerelay.store.SetUnion;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One way in which the office sets of a source layer contribute to those of a target layer. */
+sealed interface Flow {
+    Layer source();
+
+    Layer target();
+
+    /** Adds this flow's contribution to a row of the target. */
+    void addInput(int row, SetUnion union);
+
+    /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
+    void propagateChange(int row, int oldSet, int newSet);
+
+    /** Returns the rows of the source that contribute to a row of the target. It may scan the source. */
+    IntStream findSourceRows(int row);
+
+    /** A selected row is in the slice. */
+    record ToSlice(Layer source, Layer target) implements Flow {
+        @Override
+        public void addInput(int row, SetUnion union) {
+            union.addSet(source.getSet(row));
+        }
+
+        @Override
+        public void propagateChange(int row, int oldSet, int newSet) {
+            target.invalidateRow(row, target.needsRetraction(oldSet, newSet));
+        }
+
+        @Override
+        public IntStream findSourceRows(int row) {
+            return IntStream.of(row);
+        }
+    }
+
+    /** A {@code child_of} rule. */
+    record ToChildren(Layer source, Layer target, Edge edge, RuleMask mask) implements Flow {
+        private int findParent(int row) {
+            return mask.getSet(row) == EMPTY ? NOT_FOUND : edge.getParent(row);
+        }
+
+        @Override
+        public void addInput(int row, SetUnion union) {
+            int parent = findParent(row);
+            if (parent != NOT_FOUND) {
+                union.addSet(source.getSet(parent));
+            }
+        }
+
+        @Override
+        public void propagateChange(int row, int oldSet, int newSet) {
+            edge.invalidateChildren(edge.domain.getValue(row), target, target.needsRetraction(oldSet, newSet));
+        }
+
+        @Override
+        public IntStream findSourceRows(int row) {
+            return IntStream.of(findParent(row)).filter(parent -> parent != NOT_FOUND);
+        }
+    }
+
+    /**
+     * A {@code parent_of} rule or, without a mask, a reference.
+     *
+     * @param handles for each value id, the multiset of its children's sets. Empty sets count too, so a value is in use
+     *     exactly while its handle is not 0. References to one key share the array.
+     */
+    record ToParent(
+            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, PagedArray handles, SetMultisets multisets)
+            implements Flow {
+        private int findValue(int row) {
+            return mask != null && mask.getSet(row) == EMPTY ? NOT_FOUND : edge.domain.getValue(row);
+        }
+
+        @Override
+        public void addInput(int row, SetUnion union) {
+            int value = findValue(row);
+            if (value != NOT_FOUND) {
+                multisets.addUnion(handles.getInt(value), union);
+            }
+        }
+
+        @Override
+        public void propagateChange(int row, int oldSet, int newSet) {
+            replaceSet(edge.getValue(row), oldSet, newSet);
+        }
+
+        void moveChild(int child, int oldValue, int newValue) {
+            int set = source.getSet(child);
+            replaceSet(oldValue, set, SetMultisets.NO_SET);
+            replaceSet(newValue, SetMultisets.NO_SET, set);
+        }
+
+        private void replaceSet(int value, int oldSet, int newSet) {
+            if (value == NOT_FOUND) {
+                return;
+            }
+            int oldHandle = handles.getInt(value);
+            int newHandle = multisets.replaceSet(oldHandle, oldSet, newSet);
+            if (newHandle != oldHandle) {
+                handles.setInt(value, newHandle);
+            }
+            int parent = edge.domain.getOwner(value);
+            if (parent != NOT_FOUND && Math.max(oldSet, newSet) > EMPTY) {
+                target.invalidateRow(parent, target.needsRetraction(Math.max(oldSet, EMPTY), Math.max(newSet, EMPTY)));
+            }
+        }
+
+        @Override
+        public IntStream findSourceRows(int row) {
+            int value = findValue(row);
+            return IntStream.range(0, value == NOT_FOUND ? 0 : source.table.getRowLimit())
+                    .filter(child -> edge.getValue(child) == value);
+        }
+    }
+}

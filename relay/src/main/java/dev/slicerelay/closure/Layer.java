@@ -1,0 +1,196 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.SetStore;
+import dev.slicerelay.store.SetUnion;
+import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.Storage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
+ * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
+ */
+final class Layer implements AutoCloseable {
+    final TableGraph table;
+
+    /** The {@code all_offices} and {@code office_column} rules. */
+    final List<RuleMask> seeds = new ArrayList<>();
+
+    /** The flows into this layer. */
+    final List<Flow> inputs = new ArrayList<>();
+
+    // Internal flows connect layers of one stage, and so lie on a cycle. Of the inputs that share multisets, one is
+    // listed.
+    private final List<Flow> externalInputs = new ArrayList<>();
+    private final List<Flow> internalInputs = new ArrayList<>();
+    private final List<Flow> externalOutputs = new ArrayList<>();
+    private final List<Flow> internalOutputs = new ArrayList<>();
+
+    private final Storage storage;
+    private final SetStore sets;
+    private final PagedArray setsByRow;
+    private final RowSet invalidRows = new RowSet();
+    private final RowSet retractedRows = new RowSet();
+    private final RowSet savedRows = new RowSet();
+
+    /** In a cyclic layer, each modified row and the set that later stages still know it by. */
+    private SpillArray savedSets;
+
+    Layer(TableGraph table, Storage storage) {
+        this.table = table;
+        this.storage = storage;
+        sets = storage.getSets();
+        setsByRow = storage.getMemory().createArray();
+        savedSets = storage.createSpillArray();
+    }
+
+    /** Connects a flow whose target is this layer. */
+    void addInput(Flow flow, boolean isInternal, boolean sharesEarlierInput) {
+        inputs.add(flow);
+        (isInternal ? flow.source().internalOutputs : flow.source().externalOutputs).add(flow);
+        if (!sharesEarlierInput) {
+            (isInternal ? internalInputs : externalInputs).add(flow);
+        }
+    }
+
+    boolean isCyclic() {
+        return !internalInputs.isEmpty();
+    }
+
+    boolean hasInternalOutput(Flow flow) {
+        return internalOutputs.contains(flow);
+    }
+
+    int getSet(int row) {
+        return setsByRow.getInt(row);
+    }
+
+    /** Returns the {@code mayLose} argument of {@link #invalidateRow} for an input that changes between two sets. */
+    boolean needsRetraction(int oldSet, int newSet) {
+        return isCyclic() && sets.hasLostMembers(oldSet, newSet);
+    }
+
+    /** Schedules the row's evaluation. In a cyclic layer, {@code mayLose} must be true if an input lost an office. */
+    void invalidateRow(int row, boolean mayLose) {
+        invalidRows.add(row);
+        if (mayLose && isCyclic()) {
+            retractedRows.add(row);
+        }
+    }
+
+    /** Reduces the rows that may lose offices to their external inputs, and returns whether there were any. */
+    boolean retractRows() {
+        boolean hasWork = !retractedRows.isUnused();
+        if (hasWork) {
+            retractedRows.drain(row -> evaluateRow(row, false));
+        }
+        return hasWork;
+    }
+
+    /** Evaluates the invalid rows, and returns whether there were any. */
+    boolean evaluateRows() {
+        boolean hasWork = !invalidRows.isUnused();
+        if (hasWork) {
+            invalidRows.drain(row -> evaluateRow(row, true));
+        }
+        return hasWork;
+    }
+
+    private void evaluateRow(int row, boolean usesInternalInputs) {
+        int oldSet = getSet(row);
+        int newSet = computeSet(row, oldSet, usesInternalInputs);
+        if (newSet == oldSet) {
+            return;
+        }
+        if (equals(table.getSliceLayer())) {
+            table.changes.recordRow(row, table.index.getAddress(row), oldSet);
+        }
+        if (!isCyclic()) {
+            propagateChange(externalOutputs, row, oldSet, newSet);
+        } else if (savedRows.add(row)) {
+            sets.retainSet(oldSet);
+            savedSets.add(((long) row << 32) | oldSet);
+        }
+        assignSet(row, oldSet, newSet);
+    }
+
+    private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
+        if (table.index.getAddress(row) == RowImages.ABSENT) {
+            return OfficeSets.EMPTY;
+        }
+        SetUnion union = storage.getUnion();
+        for (int index = 0; index < seeds.size(); index++) {
+            union.addSet(seeds.get(index).getSet(row));
+        }
+        for (int index = 0; index < externalInputs.size(); index++) {
+            externalInputs.get(index).addInput(row, union);
+        }
+        for (int index = 0; usesInternalInputs && index < internalInputs.size(); index++) {
+            internalInputs.get(index).addInput(row, union);
+        }
+        return union.finishUnion(currentSet);
+    }
+
+    private void assignSet(int row, int oldSet, int newSet) {
+        sets.retainSet(newSet);
+        setsByRow.setInt(row, newSet);
+        propagateChange(internalOutputs, row, oldSet, newSet);
+        sets.releaseSet(oldSet);
+    }
+
+    private static void propagateChange(List<Flow> flows, int row, int oldSet, int newSet) {
+        for (int index = 0; index < flows.size(); index++) {
+            flows.get(index).propagateChange(row, oldSet, newSet);
+        }
+    }
+
+    /** Passes the net changes of a cyclic layer to later stages. A row with unchanged members gets its old set id back. */
+    void publishChanges() {
+        if (savedRows.isUnused()) {
+            return;
+        }
+        for (long index = 0; index < savedSets.size(); index++) {
+            int row = (int) (savedSets.get(index) >>> 32);
+            int savedSet = (int) savedSets.get(index);
+            int currentSet = getSet(row);
+            if (!sets.hasEqualMembers(savedSet, currentSet)) {
+                propagateChange(externalOutputs, row, savedSet, currentSet);
+            } else if (savedSet != currentSet) {
+                assignSet(row, currentSet, savedSet);
+            }
+            sets.releaseSet(savedSet);
+        }
+        savedRows.clear();
+        savedSets.close();
+        savedSets = storage.createSpillArray();
+    }
+
+    void clearInvalidRows() {
+        invalidRows.clear();
+    }
+
+    /** Evaluates a row of a load, which records no change and notifies no later stage. */
+    void loadRow(int row) {
+        int oldSet = getSet(row);
+        int newSet = computeSet(row, oldSet, true);
+        if (newSet != oldSet) {
+            assignSet(row, oldSet, newSet);
+        }
+    }
+
+    /** As {@link #evaluateRows}, for a load. */
+    boolean loadInvalidRows() {
+        boolean hasWork = !invalidRows.isUnused();
+        invalidRows.drain(this::loadRow);
+        return hasWork;
+    }
+
+    @Override
+    public void close() {
+        savedSets.close();
+    }
+}

@@ -1,0 +1,122 @@
+package dev.slicerelay.closure;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.store.SetStore;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Gives a slot to each office that has ever existed in this store. A deleted office keeps its slot and stays in the office
+ * sets, so recreating it changes no set. Only {@link #findSlot} may run concurrently with the writer.
+ */
+final class OfficeDirectory {
+    private final Table table;
+    private final SetStore sets;
+    private final RowReader reader;
+    private final ReferenceKey encoder;
+
+    /** In slot order, by the hexadecimal form of the office's {@link ReferenceKey}. */
+    private final Map<String, Integer> slotsByKey = new LinkedHashMap<>();
+
+    private final Map<String, Integer> slotsById = new HashMap<>();
+    private volatile Map<String, Integer> committedSlotsById = Map.of();
+    private final BitSet toggledSlots = new BitSet();
+    private final IntOpenHashSet resolvedMarkers = new IntOpenHashSet();
+
+    OfficeDirectory(Table table, SetStore sets) {
+        this.table = table;
+        this.sets = sets;
+        reader = new RowReader(table.columns());
+        encoder = createEncoder(table, table.keyColumns().getFirst());
+    }
+
+    ReferenceKey createEncoder(Table referencingTable, int column) {
+        return ReferenceKey.forOfficeColumn(referencingTable, column, table);
+    }
+
+    int findSlot(String officeId) {
+        return committedSlotsById.getOrDefault(officeId, Slices.NOT_FOUND);
+    }
+
+    int getSlotLimit() {
+        return slotsByKey.size();
+    }
+
+    /** Returns the set of the office with this reference key or, if it has no slot, a negative marker: the key's hash. */
+    int findSet(byte[] key) {
+        Integer slot = slotsByKey.get(HexFormat.of().formatHex(key));
+        return slot != null ? SetStore.getSingleton(slot) : computeMarker(key);
+    }
+
+    private static int computeMarker(byte[] key) {
+        return (int) Hashing.hashBytes(key) | Integer.MIN_VALUE;
+    }
+
+    /** Returns the markers of the offices that got their slots in this batch. */
+    IntOpenHashSet getResolvedMarkers() {
+        return resolvedMarkers;
+    }
+
+    /** Records the insertion or deletion of a row of the offices table. */
+    void toggleOffice(byte[] image) {
+        int column = table.keyColumns().getFirst();
+        String id = PostgresText.formatValue(table.columns().get(column), reader.wrap(image), column);
+        byte[] key = requireNonNull(encoder.encodeParent(reader));
+        int slot = slotsByKey.computeIfAbsent(HexFormat.of().formatHex(key), _ -> allocateSlot(key));
+        if (slotsById.remove(id) == null) {
+            slotsById.put(id, slot);
+        }
+        toggledSlots.set(slot);
+    }
+
+    private int allocateSlot(byte[] key) {
+        int slot = getSlotLimit();
+        if (slot == SetStore.MAX_SLOTS) {
+            throw new IllegalStateException(
+                    "table " + table.getDisplayName() + " exceeds the limit of " + slot + " offices");
+        }
+        sets.setSlotLimit(slot + 1);
+        resolvedMarkers.add(computeMarker(key));
+        return slot;
+    }
+
+    /** Publishes the batch's changes and returns the slots of the created and deleted offices. */
+    int[] commitBatch() {
+        if (toggledSlots.isEmpty()) {
+            return new int[0];
+        }
+        committedSlotsById = Map.copyOf(slotsById);
+        int[] slots = toggledSlots.stream().toArray();
+        toggledSlots.clear();
+        resolvedMarkers.clear();
+        return slots;
+    }
+
+    void writeState(ByteWriter output) {
+        output.writeList(slotsByKey.keySet(), output::writeString);
+        output.writeList(slotsById.entrySet(), office -> {
+            output.writeString(office.getKey());
+            output.writeVarint(office.getValue());
+        });
+    }
+
+    void readState(ByteReader input) {
+        input.readList(input::readString).forEach(key -> slotsByKey.put(key, getSlotLimit()));
+        for (int remaining = input.readLength(); remaining > 0; remaining--) {
+            slotsById.put(input.readString(), input.readInt(getSlotLimit() - 1));
+        }
+        committedSlotsById = Map.copyOf(slotsById);
+    }
+}

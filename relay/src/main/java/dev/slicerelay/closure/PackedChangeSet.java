@@ -1,0 +1,96 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.SpillArray;
+import java.util.List;
+
+/** A change set with four longs per entry: table and row, old and new set, old address, new address. */
+final class PackedChangeSet implements ChangeSet {
+    private static final long ENTRY_LENGTH = 4;
+
+    private final SpillArray entries;
+    private final int[] toggledSlots;
+
+    PackedChangeSet(SpillArray entries, int[] toggledSlots) {
+        this.entries = entries;
+        this.toggledSlots = toggledSlots;
+    }
+
+    /** Moves the tables' net changes to {@code entries}. A row's rank among the changed rows replaces a sort. */
+    static void collectEntries(List<TableGraph> tables, SpillArray entries) {
+        List<TableGraph> touched =
+                tables.stream().filter(table -> table.changes.size() > 0).toList();
+        int entryCount = 0;
+        for (TableGraph table : touched) {
+            for (int entry = 0; entry < table.changes.size(); entry++) {
+                if (!isNetChange(table, entry)) {
+                    table.changes.rows.remove(table.changes.getRow(entry));
+                }
+            }
+            entryCount = table.changes.rows.assignRanks(entryCount);
+        }
+        entries.growTo(ENTRY_LENGTH * entryCount);
+        for (TableGraph table : touched) {
+            TableChanges changes = table.changes;
+            for (int entry = 0; entry < changes.size(); entry++) {
+                if (isNetChange(table, entry)) {
+                    int row = changes.getRow(entry);
+                    long index = ENTRY_LENGTH * changes.rows.getRank(row);
+                    entries.set(index, ((long) table.tableIndex << 32) | row);
+                    entries.set(
+                            index + 1,
+                            ((long) changes.getOldSet(entry) << 32)
+                                    | table.getSliceLayer().getSet(row));
+                    entries.set(index + 2, changes.getOldAddress(entry));
+                    entries.set(index + 3, table.index.getAddress(row));
+                }
+            }
+            changes.clear();
+        }
+    }
+
+    private static boolean isNetChange(TableGraph table, int entry) {
+        int row = table.changes.getRow(entry);
+        return table.changes.getOldSet(entry) != table.getSliceLayer().getSet(row)
+                || table.changes.getOldAddress(entry) != table.index.getAddress(row);
+    }
+
+    @Override
+    public int size() {
+        return (int) (entries.size() / ENTRY_LENGTH);
+    }
+
+    @Override
+    public int getTable(int entry) {
+        return (int) (entries.get(ENTRY_LENGTH * entry) >>> 32);
+    }
+
+    @Override
+    public int getRow(int entry) {
+        return (int) entries.get(ENTRY_LENGTH * entry);
+    }
+
+    @Override
+    public int getOldSet(int entry) {
+        return (int) (entries.get(ENTRY_LENGTH * entry + 1) >>> 32);
+    }
+
+    @Override
+    public int getNewSet(int entry) {
+        return (int) entries.get(ENTRY_LENGTH * entry + 1);
+    }
+
+    @Override
+    public long getOldAddress(int entry) {
+        return entries.get(ENTRY_LENGTH * entry + 2);
+    }
+
+    @Override
+    public long getNewAddress(int entry) {
+        return entries.get(ENTRY_LENGTH * entry + 3);
+    }
+
+    @Override
+    public int[] getToggledSlots() {
+        return toggledSlots.clone();
+    }
+}

@@ -1,0 +1,53 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.Storage;
+
+/** The state before the batch of each row of one table that the batch has touched, in the order of first touch. */
+final class TableChanges implements AutoCloseable {
+    /** The touched rows. */
+    final RowSet rows = new RowSet();
+
+    private final Storage storage;
+    private SpillArray entries;
+
+    TableChanges(Storage storage) {
+        this.storage = storage;
+        entries = storage.createSpillArray();
+    }
+
+    /** Records the row's state, unless the batch has touched the row before. */
+    void recordRow(int row, long oldAddress, int oldSet) {
+        if (rows.add(row)) {
+            entries.add(((long) row << 32) | oldSet);
+            entries.add(oldAddress);
+        }
+    }
+
+    int size() {
+        return (int) (entries.size() / 2);
+    }
+
+    int getRow(int entry) {
+        return (int) (entries.get(2L * entry) >>> 32);
+    }
+
+    int getOldSet(int entry) {
+        return (int) entries.get(2L * entry);
+    }
+
+    long getOldAddress(int entry) {
+        return entries.get(2L * entry + 1);
+    }
+
+    void clear() {
+        rows.clear();
+        entries.close();
+        entries = storage.createSpillArray();
+    }
+
+    @Override
+    public void close() {
+        entries.close();
+    }
+}

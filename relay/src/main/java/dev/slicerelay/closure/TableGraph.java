@@ -1,0 +1,225 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.store.RowImages.ABSENT;
+
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.store.KeyIndex;
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Storage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one table, and the parts of the key graph that their values determine. Writes only store images; the commit
+ * links each row once, from its final values, so the order of a batch's writes does not matter.
+ */
+final class TableGraph {
+    private static final int STAMP_SHIFT = 4;
+
+    final int tableIndex;
+    final Table table;
+    final KeyIndex index;
+    final Layer selectedLayer;
+    final TableChanges changes;
+
+    /** The tracked foreign keys of this table. */
+    final List<Edge> edges = new ArrayList<>();
+
+    final List<KeyDomain.Secondary> domains = new ArrayList<>();
+
+    /** The masks that depend on row values. */
+    final List<RuleMask> masks = new ArrayList<>();
+
+    private final Storage storage;
+    private final RowReader reader;
+    private final RowReader oldReader;
+
+    /** For each block of 16 rows, the horizon of its latest version. */
+    private final PagedArray stamps;
+
+    private final RowSet deletedRows = new RowSet();
+    private Layer sliceLayer;
+
+    TableGraph(int tableIndex, Table table, Storage storage) {
+        this.tableIndex = tableIndex;
+        this.table = table;
+        this.storage = storage;
+        index = storage.createIndex(image -> RowWriter.encodeKey(table, new RowReader(table.columns()).wrap(image)));
+        reader = new RowReader(table.columns());
+        oldReader = new RowReader(table.columns());
+        stamps = storage.getMemory().createArray();
+        changes = new TableChanges(storage);
+        selectedLayer = new Layer(this, storage);
+        sliceLayer = selectedLayer;
+    }
+
+    /** Returns the layer of selected or referenced rows, which is the selected layer if references add nothing. */
+    Layer getSliceLayer() {
+        return sliceLayer;
+    }
+
+    boolean hasSliceLayer() {
+        return !sliceLayer.equals(selectedLayer);
+    }
+
+    void createSliceLayer() {
+        sliceLayer = new Layer(this, storage);
+    }
+
+    int getRowLimit() {
+        return index.getIdLimit();
+    }
+
+    byte[] readImage(int row) {
+        return storage.getImages().readImage(index.getAddress(row));
+    }
+
+    void loadRows(List<byte[]> images) {
+        RowReader loadReader = new RowReader(table.columns());
+        index.loadRows(
+                images.stream()
+                        .map(image -> RowWriter.encodeKey(table, loadReader.wrap(image)))
+                        .toList(),
+                images);
+    }
+
+    void upsertRow(byte[] image) {
+        byte[] key = RowWriter.encodeKey(table, reader.wrap(image));
+        int row = index.findId(key);
+        if (row == KeyIndex.NOT_FOUND) {
+            row = index.addId(key);
+        }
+        deletedRows.remove(row);
+        long oldAddress = index.getAddress(row);
+        long horizon = storage.getPosition().horizon() + 1;
+        if (index.writeImage(row, image, horizon)) {
+            changes.recordRow(row, oldAddress, sliceLayer.getSet(row));
+            stamps.setLong(row >> STAMP_SHIFT, horizon);
+        }
+    }
+
+    void deleteRow(byte[] key) {
+        int row = index.findId(key);
+        if (row != KeyIndex.NOT_FOUND) {
+            deletedRows.add(row);
+        }
+    }
+
+    void deleteAllRows() {
+        for (int row = 0; row < getRowLimit(); row++) {
+            deletedRows.add(row);
+        }
+    }
+
+    /** Deletes the rows for which a delete was the batch's last write. */
+    void applyDeletes() {
+        deletedRows.drain(row -> {
+            if (index.getAddress(row) != ABSENT) {
+                changes.recordRow(row, index.getAddress(row), sliceLayer.getSet(row));
+                index.deleteRow(row);
+            }
+        });
+    }
+
+    /** Updates the edges, domains and masks of the written rows, and invalidates the sets that depend on them. */
+    void linkWrittenRows() {
+        for (int entry = 0; entry < changes.size(); entry++) {
+            int row = changes.getRow(entry);
+            long oldAddress = changes.getOldAddress(entry);
+            Row columns = index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+            boolean isUpdate = columns != null && oldAddress != ABSENT;
+            if (isUpdate) {
+                oldReader.wrap(storage.getImages().readImage(oldAddress));
+            } else {
+                invalidateRow(row);
+            }
+            if (isUpdate && Arrays.equals(reader.getArray(), oldReader.getArray())) {
+                index.restoreAddress(row, oldAddress);
+            } else {
+                linkRow(row, columns, isUpdate);
+            }
+        }
+    }
+
+    private void linkRow(int row, @Nullable Row columns, boolean isUpdate) {
+        for (KeyDomain.Secondary domain : domains) {
+            int oldValue = domain.getValue(row);
+            if (domain.updateRow(row, columns)) {
+                invalidateRow(row);
+                for (Edge edge : domain.edges()) {
+                    edge.handleOwnerChange(oldValue);
+                    edge.handleOwnerChange(domain.getValue(row));
+                }
+            }
+        }
+        for (Edge edge : edges) {
+            if (!isUpdate || hasChangedColumn(edge.foreignKey.childColumns())) {
+                edge.updateRow(row, columns);
+            }
+        }
+        for (RuleMask mask : masks) {
+            updateMask(mask, row, columns);
+        }
+    }
+
+    /** Compares {@link #oldReader} with {@link #reader}. */
+    private boolean hasChangedColumn(List<Integer> columns) {
+        for (int column : columns) {
+            boolean isEqual = reader.isLong(column)
+                    ? reader.getLong(column) == oldReader.getLong(column)
+                    : Arrays.equals(reader.getBytes(column), oldReader.getBytes(column));
+            if (!isEqual || reader.isNull(column) != oldReader.isNull(column)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void updateMask(RuleMask mask, int row, @Nullable Row columns) {
+        if (mask.updateRow(row, columns)) {
+            selectedLayer.invalidateRow(row, true);
+        }
+    }
+
+    private void invalidateRow(int row) {
+        selectedLayer.invalidateRow(row, true);
+        sliceLayer.invalidateRow(row, true);
+    }
+
+    /** Gives the offices that this batch created the rows that already named them. The written rows must be linked. */
+    void resolveNewOffices() {
+        for (RuleMask mask : masks) {
+            mask.findResolvedRows(getRowLimit(), row -> updateMask(mask, row, reader.wrap(readImage(row))));
+        }
+    }
+
+    /** Implements {@link Slices#scanRows}. */
+    void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
+        int rowLimit = Math.min(toRow, getRowLimit());
+        int lastSet = OfficeSets.EMPTY;
+        boolean containsSlot = false;
+        int row = fromRow;
+        while (row < rowLimit) {
+            int blockEnd = Math.min(rowLimit - 1, row | ((1 << STAMP_SHIFT) - 1)) + 1;
+            if (stamps.getLong(row >> STAMP_SHIFT) <= changedAfter) {
+                row = blockEnd;
+            }
+            for (; row < blockEnd; row++) {
+                int set = sliceLayer.getSet(row);
+                if (set != lastSet) {
+                    lastSet = set;
+                    containsSlot = storage.getSets().containsOffice(set, slot);
+                }
+                if (containsSlot) {
+                    consumer.accept(row, index.getAddress(row));
+                }
+            }
+        }
+    }
+}

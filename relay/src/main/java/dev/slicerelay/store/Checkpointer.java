@@ -1,0 +1,162 @@
+package dev.slicerelay.store;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes and restores checkpoints by shadow paging: modified pages go to unused frames of the page file, and the atomic
+ * rename of the manifest commits them. A crash at any point leaves the previous checkpoint intact.
+ */
+final class Checkpointer implements AutoCloseable {
+    static final String MANIFEST_FILE = "checkpoint";
+    static final String TEMPORARY_FILE = "checkpoint.tmp";
+    static final String PAGE_FILE = "pages";
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path directory;
+    private final PagedMemory memory;
+    private @Nullable Thread thread;
+    private @Nullable PageSnapshot snapshot;
+
+    // The checkpoint thread owns the next three fields while it runs.
+    private PageTable pageTable = new PageTable(List.of());
+    private Map<Path, Integer> syncedLogFiles = Map.of();
+    private boolean hasUnsavedPages;
+
+    /** The log files of the last checkpoint and of the running one. */
+    private volatile Set<Path> neededLogFiles = Set.of();
+
+    Checkpointer(Path directory, PagedMemory memory) {
+        this.directory = directory;
+        this.memory = memory;
+    }
+
+    boolean needsFile(Path logFile) {
+        return neededLogFiles.contains(logFile);
+    }
+
+    /**
+     * Saves the memory and {@code state} in the background. The previous checkpoint must have ended.
+     *
+     * @param logFiles the used size of each log file that {@code state} refers to
+     */
+    CompletableFuture<Position> startCheckpoint(Position position, byte[] state, Map<Path, Integer> logFiles) {
+        ByteWriter manifest = new ByteWriter();
+        manifest.writeVarint(FORMAT_VERSION);
+        manifest.writeBytes(state);
+        memory.getScalars().forEach(scalar -> manifest.writeSigned(scalar.get()));
+        PageSnapshot pages = new PageSnapshot(memory.getArrays(), hasUnsavedPages);
+        snapshot = pages;
+        hasUnsavedPages = true;
+        neededLogFiles = Stream.concat(syncedLogFiles.keySet().stream(), logFiles.keySet().stream())
+                .collect(Collectors.toSet());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        writeCheckpoint(manifest, pages, logFiles);
+                        return position;
+                    } catch (IOException e) {
+                        throw new UncheckedIOException("cannot write a checkpoint in " + directory, e);
+                    } finally {
+                        pages.cancel();
+                        neededLogFiles = syncedLogFiles.keySet();
+                    }
+                },
+                task -> thread = Thread.ofPlatform().name("checkpoint").daemon().start(task));
+    }
+
+    private void writeCheckpoint(ByteWriter manifest, PageSnapshot pages, Map<Path, Integer> logFiles)
+            throws IOException {
+        PageTable newTable = pages.writePages(directory.resolve(PAGE_FILE), pageTable);
+        for (Map.Entry<Path, Integer> file : logFiles.entrySet()) {
+            if (Files.size(file.getKey()) < file.getValue()) {
+                throw new IOException(file.getKey() + " is shorter than the expected " + file.getValue() + " bytes");
+            }
+            if (!file.getValue().equals(syncedLogFiles.get(file.getKey()))) {
+                syncFile(file.getKey());
+            }
+        }
+        newTable.writeTo(manifest);
+        manifest.writeFixedLong(Hashing.addBytes(0, manifest.getArray(), 0, manifest.size()));
+        Path temporary = Files.write(directory.resolve(TEMPORARY_FILE), manifest.toByteArray());
+        syncFile(temporary);
+        Files.move(temporary, directory.resolve(MANIFEST_FILE), StandardCopyOption.ATOMIC_MOVE);
+        syncFile(directory);
+        pageTable = newTable;
+        syncedLogFiles = logFiles;
+        hasUnsavedPages = false;
+    }
+
+    private static void syncFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** Returns the verified manifest. The caller reads the state with {@link ByteReader#readBytes}. */
+    ByteReader readManifest() throws IOException {
+        Path path = directory.resolve(MANIFEST_FILE);
+        byte[] bytes = Files.readAllBytes(path);
+        ByteReader input = new ByteReader(bytes);
+        int length = Math.max(0, bytes.length - Long.BYTES);
+        input.skip(length);
+        if (input.readFixedLong() != Hashing.addBytes(0, bytes, 0, length)) {
+            throw new MalformedDataException(path + " fails its checksum");
+        }
+        input.reset(bytes);
+        long version = input.readVarint();
+        String mismatch = path + " has format version " + version + ", and this program uses version " + FORMAT_VERSION;
+        if (version > FORMAT_VERSION) {
+            throw new ConfigurationException(mismatch + "; upgrade slicerelay, or delete the directory to rebuild it");
+        }
+        if (version != FORMAT_VERSION) {
+            throw new MalformedDataException(mismatch);
+        }
+        return input;
+    }
+
+    /** Loads the memory from the part of the manifest after the state. */
+    void restoreMemory(ByteReader manifest, Map<Path, Integer> logFiles) {
+        memory.getScalars().forEach(scalar -> scalar.set(manifest.readSigned()));
+        pageTable = PageTable.readFrom(manifest);
+        pageTable.loadPages(directory.resolve(PAGE_FILE), memory.getArrays());
+        syncedLogFiles = logFiles;
+        neededLogFiles = logFiles.keySet();
+    }
+
+    /** Cancels a running checkpoint and waits until it has stopped using the memory and the directory. */
+    @Override
+    public void close() {
+        if (snapshot != null) {
+            snapshot.cancel();
+        }
+        boolean wasInterrupted = false;
+        while (thread != null && thread.isAlive() && !thread.equals(Thread.currentThread())) {
+            try {
+                thread.join();
+            } catch (InterruptedException e) {
+                wasInterrupted = true;
+            }
+        }
+        if (wasInterrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.slicerelay.store;
+
+/**
+ * Allocates dense ids and finds them by a 32-bit hash. Linear hashing splits one bucket at a time, so growth never pauses
+ * the writer. A link is an id plus one, and 0 ends a chain.
+ */
+final class HashChains {
+    private static final int IDS_PER_BUCKET = 2;
+
+    /** For each id, its hash and the link to the next id of its bucket or of the free list. */
+    private final PagedArray nodes;
+
+    private final PagedArray buckets;
+    private final Scalar idLimit;
+    private final Scalar freeLink;
+
+    HashChains(PagedMemory memory) {
+        nodes = memory.createArray();
+        buckets = memory.createArray();
+        idLimit = memory.createScalar();
+        freeLink = memory.createScalar();
+    }
+
+    int getIdLimit() {
+        return (int) idLimit.get();
+    }
+
+    /** Returns an id with this hash, or -1. */
+    int findFirst(int hash) {
+        return findInChain(buckets.getInt(getBucket(hash)) - 1, hash);
+    }
+
+    /** Returns the next id with the same hash as {@code id}, or -1. */
+    int findNext(int id) {
+        return findInChain(getNext(id), getHash(id));
+    }
+
+    private int findInChain(int firstId, int hash) {
+        int id = firstId;
+        while (id >= 0 && getHash(id) != hash) {
+            id = getNext(id);
+        }
+        return id;
+    }
+
+    int addId(int hash) {
+        int id = (int) freeLink.get() - 1;
+        if (id >= 0) {
+            freeLink.set(getNext(id) + 1L);
+            nodes.setInt(2L * id, hash);
+        } else {
+            id = addUnlinkedId(hash);
+            if (getIdLimit() % IDS_PER_BUCKET == 0) {
+                splitBucket(getLastBucket() - Integer.highestOneBit(getLastBucket()));
+            }
+        }
+        linkId(id);
+        return id;
+    }
+
+    int addUnlinkedId(int hash) {
+        if (getIdLimit() == Integer.MAX_VALUE - 1) {
+            throw new IllegalStateException("a table exceeds the limit of " + getIdLimit() + " keys");
+        }
+        int id = (int) idLimit.getAndAdd(1);
+        nodes.setInt(2L * id, hash);
+        return id;
+    }
+
+    /** Links the ids, all of which must come from {@link #addUnlinkedId}. */
+    void linkAllIds() {
+        for (int id = 0; id < getIdLimit(); id++) {
+            linkId(id);
+        }
+    }
+
+    void removeId(int id) {
+        int bucket = getBucket(getHash(id));
+        int previous = buckets.getInt(bucket) - 1;
+        if (previous == id) {
+            buckets.setInt(bucket, getNext(id) + 1);
+        } else {
+            while (getNext(previous) != id) {
+                previous = getNext(previous);
+            }
+            nodes.setInt(2L * previous + 1, getNext(id) + 1);
+        }
+        nodes.setInt(2L * id + 1, (int) freeLink.get());
+        freeLink.set(id + 1L);
+    }
+
+    private void splitBucket(int bucket) {
+        int id = buckets.getInt(bucket) - 1;
+        buckets.setInt(bucket, 0);
+        while (id >= 0) {
+            int next = getNext(id);
+            linkId(id);
+            id = next;
+        }
+    }
+
+    private void linkId(int id) {
+        int bucket = getBucket(getHash(id));
+        nodes.setInt(2L * id + 1, buckets.getInt(bucket));
+        buckets.setInt(bucket, id + 1);
+    }
+
+    private int getLastBucket() {
+        return getIdLimit() / IDS_PER_BUCKET;
+    }
+
+    private int getBucket(int hash) {
+        int mask = -1 >>> Integer.numberOfLeadingZeros(getLastBucket() | 1);
+        return (hash & mask) <= getLastBucket() ? hash & mask : hash & (mask >>> 1);
+    }
+
+    private int getHash(int id) {
+        return nodes.getInt(2L * id);
+    }
+
+    private int getNext(int id) {
+        return nodes.getInt(2L * id + 1) - 1;
+    }
+}

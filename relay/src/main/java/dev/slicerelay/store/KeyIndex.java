@@ -1,0 +1,225 @@
+package dev.slicerelay.store;
+
+import dev.slicerelay.model.Hashing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Maps keys to dense ids, and each id to a record of the image log. The record is the row's image, or only the key if
+ * the id was created for a reference. An id without a row keeps its key until it is {@link #retireId retired} and
+ * reclaimed.
+ *
+ * <p>Memory holds 32 bits of hash for each key. That is a bijection of a key that is one 32-bit integer, so a table of
+ * such keys needs no comparison; any other match is confirmed against the log.
+ */
+public final class KeyIndex {
+    public static final int NOT_FOUND = -1;
+
+    private static final long HAS_ROW = 1L << 63;
+    private static final long KEY_ONLY = 1L << 62;
+    private static final long QUEUED = 1L << 61;
+    /** The id was retired again while queued, so its queue entry has too early a horizon. */
+    private static final long REQUEUE = 1L << 60;
+
+    private static final long ADDRESS_MASK = REQUEUE - 1;
+    private static final long INEXACT_HASH = 1L << 32;
+
+    private final int owner;
+    private final ImageLog log;
+    private final UnaryOperator<byte[]> keyExtractor;
+    private final IntConsumer retirementQueue;
+    private final HashChains chains;
+    private final PagedArray entries;
+    private final Scalar rowCount;
+    private final Scalar hasInexactHashes;
+    private final List<PagedArray> useMarkers = new ArrayList<>();
+
+    KeyIndex(
+            int owner,
+            PagedMemory memory,
+            ImageLog log,
+            UnaryOperator<byte[]> keyExtractor,
+            IntConsumer retirementQueue) {
+        this.owner = owner;
+        this.log = log;
+        this.keyExtractor = keyExtractor;
+        this.retirementQueue = retirementQueue;
+        chains = new HashChains(memory);
+        entries = memory.createArray();
+        rowCount = memory.createScalar();
+        hasInexactHashes = memory.createScalar();
+    }
+
+    /** Returns 32 bits of hash, and {@link #INEXACT_HASH} unless the key is the canonical image of one int. */
+    private static long hashKey(byte[] key) {
+        long zigzag = 0;
+        int last = key.length - 1;
+        boolean isInteger = last >= 1 && last <= 5 && key[0] == 0 && (last == 1 || key[last] != 0);
+        for (int index = last; isInteger && index > 0; index--) {
+            isInteger = (key[index] >= 0) == (index == last);
+            zigzag = (zigzag << 7) | (key[index] & 0x7F);
+        }
+        if (!isInteger || zigzag >>> 32 != 0) {
+            return INEXACT_HASH | (Hashing.hashBytes(key) >>> 32);
+        }
+        // Each step is invertible. Runs of 16 consecutive values share a cache line of buckets.
+        int value = Integer.rotateRight((int) zigzag, 1);
+        int mixed = ((value >>> 4) * 0x9E3779B1) & 0xFFFFFFF;
+        mixed = ((mixed ^ (mixed >>> 14)) * 0x85EBCA6B) & 0xFFFFFFF;
+        mixed ^= mixed >>> 14;
+        return Integer.toUnsignedLong((mixed << 4) | ((value + (mixed >>> 24)) & 15));
+    }
+
+    /** Returns the id of {@code key}, or {@link #NOT_FOUND}. Several threads may call it while none writes. */
+    public int findId(byte[] key) {
+        long hash = hashKey(key);
+        boolean isExact = hash < INEXACT_HASH && hasInexactHashes.get() == 0;
+        int id = chains.findFirst((int) hash);
+        while (id != NOT_FOUND && !isExact && !Arrays.equals(key, readKey(id))) {
+            id = chains.findNext(id);
+        }
+        return id;
+    }
+
+    public byte[] readKey(int id) {
+        long entry = entries.getLong(id);
+        byte[] payload = log.readImage(entry & ADDRESS_MASK);
+        return (entry & KEY_ONLY) != 0 ? payload : keyExtractor.apply(payload);
+    }
+
+    /** Returns the id of {@code key}, and creates one without a row if there is none. */
+    public int findOrAddId(byte[] key) {
+        int id = findId(key);
+        if (id == NOT_FOUND) {
+            id = addId(key);
+            entries.setLong(id, KEY_ONLY | log.appendRecord(new LogRecord(owner, id, 0, 0, key)));
+        }
+        return id;
+    }
+
+    /** Creates an id for a key that has none. {@link #writeImage} must follow before the next look-up. */
+    public int addId(byte[] key) {
+        return chains.addId(registerHash(hashKey(key)));
+    }
+
+    private int registerHash(long hash) {
+        if (hash >= INEXACT_HASH) {
+            hasInexactHashes.set(1);
+        }
+        return (int) hash;
+    }
+
+    /** Adds rows that cannot be found until {@link #finishLoad}. Thread-safe. */
+    public void loadRows(List<byte[]> keys, List<byte[]> images) {
+        long[] hashes = keys.stream().mapToLong(KeyIndex::hashKey).toArray();
+        synchronized (log) {
+            for (int index = 0; index < hashes.length; index++) {
+                int id = chains.addUnlinkedId(registerHash(hashes[index]));
+                entries.setLong(id, HAS_ROW | log.appendRecord(new LogRecord(owner, id, 0, 0, images.get(index))));
+            }
+            rowCount.getAndAdd(hashes.length);
+        }
+    }
+
+    public void finishLoad() {
+        chains.linkAllIds();
+    }
+
+    /** Returns the exclusive upper bound of the ids. */
+    public int getIdLimit() {
+        return chains.getIdLimit();
+    }
+
+    public long getRowCount() {
+        return rowCount.get();
+    }
+
+    /** Returns the address of the row's image, or {@link RowImages#ABSENT}. */
+    public long getAddress(int id) {
+        long entry = entries.getLong(id);
+        return (entry & HAS_ROW) != 0 ? entry & ADDRESS_MASK : RowImages.ABSENT;
+    }
+
+    /** Stores a version of the row from {@code horizon}, or returns false if the row already has this image. */
+    public boolean writeImage(int id, byte[] image, long horizon) {
+        long createdHorizon = horizon;
+        if (getAddress(id) == RowImages.ABSENT) {
+            rowCount.getAndAdd(1);
+        } else {
+            LogRecord current = log.readRecord(getAddress(id));
+            if (Arrays.equals(current.payload(), image)) {
+                return false;
+            }
+            createdHorizon = current.createdHorizon();
+        }
+        replaceAddress(id, log.appendRecord(new LogRecord(owner, id, horizon, createdHorizon, image)));
+        entries.setLong(id, (entries.getLong(id) & ~KEY_ONLY) | HAS_ROW);
+        return true;
+    }
+
+    /** Returns a row to the version that it had at the start of the batch. */
+    public void restoreAddress(int id, long address) {
+        log.setLive(address, true);
+        replaceAddress(id, address);
+    }
+
+    private void replaceAddress(int id, long address) {
+        long entry = entries.getLong(id);
+        if ((entry & ADDRESS_MASK) != 0) {
+            log.setLive(entry & ADDRESS_MASK, false);
+        }
+        entries.setLong(id, (entry & ~ADDRESS_MASK) | address);
+    }
+
+    /** Deletes an existing row and retires its id. The last image stays as the record of the key. */
+    public void deleteRow(int id) {
+        entries.setLong(id, entries.getLong(id) & ~HAS_ROW);
+        rowCount.getAndAdd(-1);
+        retireId(id);
+    }
+
+    /** Declares that an id is in use while its int in {@code array} is not 0. */
+    public void addUseMarker(PagedArray array) {
+        useMarkers.add(array);
+    }
+
+    /** Frees the id once the committed horizon is released, unless it then has a row or is in use. */
+    public void retireId(int id) {
+        long entry = entries.getLong(id);
+        if ((entry & HAS_ROW) != 0) {
+            return;
+        }
+        if ((entry & QUEUED) == 0) {
+            retirementQueue.accept(id);
+        }
+        entries.setLong(id, entry | ((entry & QUEUED) == 0 ? QUEUED : REQUEUE));
+    }
+
+    /** Processes an id that has left the retirement queue. */
+    void reclaimId(int id) {
+        long entry = entries.getLong(id);
+        entries.setLong(id, entry & ~(QUEUED | REQUEUE));
+        for (PagedArray marker : useMarkers) {
+            if (marker.getInt(id) != 0) {
+                return;
+            }
+        }
+        if ((entry & (HAS_ROW | REQUEUE)) != 0) {
+            retireId(id);
+        } else {
+            log.setLive(entry & ADDRESS_MASK, false);
+            entries.setLong(id, 0);
+            chains.removeId(id);
+        }
+    }
+
+    /** Copies the record at {@code address} to the end of the log, if its id still points to it. */
+    void relocateRecord(long address, LogRecord record) {
+        if ((entries.getLong(record.row()) & ADDRESS_MASK) == address) {
+            replaceAddress(record.row(), log.appendRecord(record));
+        }
+    }
+}

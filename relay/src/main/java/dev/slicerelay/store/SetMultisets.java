@@ -1,0 +1,178 @@
+package dev.slicerelay.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Multisets of set ids, from which a parent computes the union of its children's sets without visiting the children. The
+ * caller stores an int handle, which every update replaces, and keeps the sets alive.
+ *
+ * <ul>
+ *   <li>0 is the empty multiset.
+ *   <li>A negative handle packs a count and one set of at most one office.
+ *   <li>A positive handle is a block: a length, then set ids, each followed by its negated count if that exceeds 1. A
+ *       list that grows too long becomes a block of {@link SlotCounters} until it is empty.
+ * </ul>
+ */
+public final class SetMultisets {
+    /** Stands for no element in {@link #replaceSet}. */
+    public static final int NO_SET = -1;
+
+    private static final int MAX_PACKED_COUNT = Integer.MAX_VALUE / SetStore.FIRST_STORED_SET;
+    private static final int MAX_LIST_LENGTH = 255;
+
+    private final SetStore sets;
+    private final BlockHeap heap;
+    private final SlotCounters counters;
+    private final int[] entries = new int[MAX_LIST_LENGTH + 2];
+    private int length;
+
+    SetMultisets(PagedMemory memory, SetStore sets) {
+        this.sets = sets;
+        heap = new BlockHeap(memory);
+        counters = new SlotCounters(heap, sets);
+    }
+
+    /** Removes one occurrence of {@code removedSet}, adds one of {@code addedSet}, and returns the new handle. */
+    public int replaceSet(int handle, int removedSet, int addedSet) {
+        if (!readList(handle)) {
+            return counters.replaceSet(handle, removedSet, addedSet);
+        }
+        if (removedSet != NO_SET) {
+            removeEntry(removedSet);
+        }
+        if (addedSet != NO_SET) {
+            addEntry(addedSet);
+        }
+        return writeList(handle);
+    }
+
+    /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
+    public int createMultiset(PagedArray source, long fromIndex, long toIndex) {
+        length = 0;
+        long index = fromIndex;
+        for (int maxLength = getMaxListLength(); index < toIndex && length <= maxLength; index++) {
+            addEntry(source.getInt(index));
+        }
+        int handle = writeList(0);
+        for (; index < toIndex; index++) {
+            handle = counters.replaceSet(handle, NO_SET, source.getInt(index));
+        }
+        return handle;
+    }
+
+    public void addUnion(int handle, SetUnion union) {
+        if (!readList(handle)) {
+            counters.addUnion(handle, union);
+            return;
+        }
+        for (int index = 0; index < length; index++) {
+            if (entries[index] > 0) {
+                union.addSet(entries[index]);
+            }
+        }
+    }
+
+    /** Returns the length at which a list is about as large as the smallest useful counters. */
+    private int getMaxListLength() {
+        return Math.clamp(6L * sets.getWordCount(), 15, MAX_LIST_LENGTH);
+    }
+
+    /** Loads {@link #entries}, or returns false if the multiset is in the form of counters. */
+    private boolean readList(int handle) {
+        if (handle <= 0) {
+            entries[0] = -handle % SetStore.FIRST_STORED_SET;
+            entries[1] = handle / SetStore.FIRST_STORED_SET;
+            length = Math.min(-entries[1], 2);
+            return true;
+        }
+        MemorySegment chunk = heap.getChunk(handle);
+        long offset = BlockHeap.getOffset(handle);
+        length = chunk.get(JAVA_INT_UNALIGNED, offset);
+        if (length > 0) {
+            MemorySegment.copy(chunk, JAVA_INT_UNALIGNED, offset + Integer.BYTES, entries, 0, length);
+        }
+        return length > 0;
+    }
+
+    private int writeList(int oldHandle) {
+        boolean isPacked = length > 0
+                && entries[0] < SetStore.FIRST_STORED_SET
+                && length == Math.min(getCount(0), 2)
+                && getCount(0) <= MAX_PACKED_COUNT;
+        boolean isList = length > 0 && !isPacked && length <= getMaxListLength();
+        int byteCount = (1 + length) * Integer.BYTES;
+        int block = oldHandle;
+        if (block > 0) {
+            int oldByteCount = (1 + heap.getInt(block, 0)) * Integer.BYTES;
+            if (!isList || BlockHeap.getSizeClass(oldByteCount) != BlockHeap.getSizeClass(byteCount)) {
+                heap.freeBlock(block, oldByteCount);
+                block = 0;
+            }
+        }
+        if (isPacked) {
+            return -(getCount(0) * SetStore.FIRST_STORED_SET + entries[0]);
+        }
+        if (!isList) {
+            return length == 0 ? 0 : convertToCounters();
+        }
+        if (block <= 0) {
+            block = heap.allocateBlock(byteCount);
+        }
+        MemorySegment chunk = heap.editChunk(block, byteCount);
+        chunk.set(JAVA_INT_UNALIGNED, BlockHeap.getOffset(block), length);
+        MemorySegment.copy(entries, 0, chunk, JAVA_INT_UNALIGNED, BlockHeap.getOffset(block) + Integer.BYTES, length);
+        return block;
+    }
+
+    private int convertToCounters() {
+        int block = counters.createBlock(1);
+        for (int index = 0; index < length; index++) {
+            for (int count = entries[index] < 0 ? 0 : getCount(index); count > 0; count--) {
+                block = counters.replaceSet(block, NO_SET, entries[index]);
+            }
+        }
+        return block;
+    }
+
+    private int getCount(int index) {
+        return index + 1 < length && entries[index + 1] < 0 ? -entries[index + 1] : 1;
+    }
+
+    private int findEntry(int set) {
+        for (int index = 0; index < length; index++) {
+            if (entries[index] == set) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private void addEntry(int set) {
+        int index = findEntry(set);
+        if (index < 0) {
+            entries[length++] = set;
+        } else if (getCount(index) > 1) {
+            entries[index + 1]--;
+        } else {
+            System.arraycopy(entries, index + 1, entries, index + 2, length - index - 1);
+            entries[index + 1] = -2;
+            length++;
+        }
+    }
+
+    private void removeEntry(int set) {
+        int index = findEntry(set);
+        if (index < 0) {
+            throw new IllegalStateException("set " + set + " is not in the multiset from which it is removed");
+        }
+        int count = getCount(index);
+        if (count > 2) {
+            entries[index + 1]++;
+        } else {
+            System.arraycopy(entries, index + count, entries, index + count - 1, length - index - count);
+            length--;
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.slicerelay.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+
+/**
+ * Reference-counted immutable office sets. A set of one office is encoded in its id. A larger set is a block that holds a
+ * reference count, a length, and either a bitmap of that many words or, if the length is negative, a sorted list of 16-bit
+ * slots. Sets are not interned: rows share a set only by inheriting its id.
+ *
+ * <p>Only the methods of {@link OfficeSets} are thread-safe.
+ */
+public final class SetStore implements OfficeSets {
+    public static final int MAX_SLOTS = 1 << 16;
+    static final int MAX_WORDS = MAX_SLOTS / Long.SIZE;
+    static final int FIRST_STORED_SET = 1 << 17;
+    private static final int FIRST_SINGLETON = 2;
+    private static final int HEADER_BYTES = 8;
+
+    private final BlockHeap heap;
+    private final RetirementQueue retired;
+    private final Scalar wordCount;
+    private final LongSupplier committedHorizon;
+    private final SetDelta delta = new SetDelta();
+
+    SetStore(PagedMemory memory, LongSupplier committedHorizon) {
+        this.committedHorizon = committedHorizon;
+        heap = new BlockHeap(memory);
+        retired = new RetirementQueue(memory);
+        wordCount = memory.createScalar();
+    }
+
+    public static int getSingleton(int slot) {
+        return FIRST_SINGLETON + slot;
+    }
+
+    /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
+    public void setSlotLimit(int slotLimit) {
+        wordCount.set(Math.ceilDiv(slotLimit, Long.SIZE));
+    }
+
+    int getWordCount() {
+        return (int) wordCount.get();
+    }
+
+    @Override
+    public boolean containsOffice(int set, int slot) {
+        if (set < FIRST_STORED_SET) {
+            return slot >= 0 && (set == ALL || set == getSingleton(slot));
+        }
+        int block = set - FIRST_STORED_SET;
+        MemorySegment chunk = heap.getChunk(block);
+        long offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int length = chunk.get(JAVA_INT_UNALIGNED, offset - Integer.BYTES);
+        if (length > 0) {
+            long word = Integer.toUnsignedLong(slot) / Long.SIZE;
+            return word < length && (chunk.get(JAVA_LONG_UNALIGNED, offset + word * Long.BYTES) & (1L << slot)) != 0;
+        }
+        for (int index = 0; index < -length; index++) {
+            int member = chunk.get(JAVA_CHAR_UNALIGNED, offset + (long) index * Character.BYTES);
+            if (member >= slot) {
+                return member == slot;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void copyWords(int set, long[] words) {
+        Arrays.fill(words, set == ALL ? -1L : 0);
+        addWords(set, words);
+    }
+
+    /** Sets the bits of the members of {@code set} in {@code words}. {@link #ALL} and negative ids set none. */
+    void addWords(int set, long[] words) {
+        if (set < FIRST_STORED_SET) {
+            if (set >= FIRST_SINGLETON) {
+                addSlot(set - FIRST_SINGLETON, words);
+            }
+            return;
+        }
+        int block = set - FIRST_STORED_SET;
+        MemorySegment chunk = heap.getChunk(block);
+        long offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int length = Math.min(chunk.get(JAVA_INT_UNALIGNED, offset - Integer.BYTES), words.length);
+        for (int index = 0; index < length; index++) {
+            words[index] |= chunk.get(JAVA_LONG_UNALIGNED, offset + (long) index * Long.BYTES);
+        }
+        for (int index = 0; index < -length; index++) {
+            addSlot(chunk.get(JAVA_CHAR_UNALIGNED, offset + (long) index * Character.BYTES), words);
+        }
+    }
+
+    private static void addSlot(int slot, long[] words) {
+        if (slot >>> 6 < words.length) {
+            words[slot >>> 6] |= 1L << slot;
+        }
+    }
+
+    /** Returns a set with the members in {@code words}, which the caller must {@link #retainSet retain}. */
+    int createSet(long[] words) {
+        int memberCount = 0;
+        int usedWords = 0;
+        for (int index = 0; index < getWordCount(); index++) {
+            memberCount += Long.bitCount(words[index]);
+            usedWords = words[index] != 0 ? index + 1 : usedWords;
+        }
+        if (memberCount <= 1) {
+            return memberCount == 0
+                    ? EMPTY
+                    : getSingleton((usedWords - 1) * Long.SIZE + Long.numberOfTrailingZeros(words[usedWords - 1]));
+        }
+        // A list is slower to decode, so it is used only where it halves the size.
+        int length = memberCount <= 2 * usedWords ? -memberCount : usedWords;
+        int block = heap.allocateBlock(getByteCount(length));
+        MemorySegment chunk = heap.editChunk(block, getByteCount(length));
+        long offset = BlockHeap.getOffset(block);
+        chunk.set(JAVA_INT_UNALIGNED, offset, 0);
+        chunk.set(JAVA_INT_UNALIGNED, offset + Integer.BYTES, length);
+        offset += HEADER_BYTES;
+        if (length > 0) {
+            MemorySegment.copy(words, 0, chunk, JAVA_LONG_UNALIGNED, offset, length);
+        } else {
+            for (int index = 0; index < usedWords; index++) {
+                for (long word = words[index]; word != 0; word &= word - 1) {
+                    chunk.set(
+                            JAVA_CHAR_UNALIGNED, offset, (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word)));
+                    offset += Character.BYTES;
+                }
+            }
+        }
+        return FIRST_STORED_SET + block;
+    }
+
+    private static int getByteCount(int length) {
+        return HEADER_BYTES + (length > 0 ? length * Long.BYTES : -length * Character.BYTES);
+    }
+
+    public void retainSet(int set) {
+        if (set >= FIRST_STORED_SET) {
+            heap.addInt(set - FIRST_STORED_SET, 0, 1);
+        }
+    }
+
+    /** Drops a reference. A set without references stays readable, but must not be retained again. */
+    public void releaseSet(int set) {
+        if (set >= FIRST_STORED_SET && heap.addInt(set - FIRST_STORED_SET, 0, -1) == 0) {
+            retired.addItem(set - FIRST_STORED_SET, committedHorizon.getAsLong());
+        }
+    }
+
+    /** Frees the sets that are needed only before {@code horizon}. */
+    void reclaimSets(long horizon) {
+        delta.invalidate();
+        retired.drainItems(
+                horizon,
+                Long.MAX_VALUE,
+                block -> heap.freeBlock((int) block, getByteCount(heap.getInt((int) block, 1))));
+    }
+
+    public boolean hasEqualMembers(int oldSet, int newSet) {
+        return oldSet == newSet
+                || (Math.min(oldSet, newSet) >= FIRST_STORED_SET
+                        && !computeDelta(oldSet, newSet).hasChanges());
+    }
+
+    /** Returns whether {@code oldSet} has a member that {@code newSet} lacks. */
+    public boolean hasLostMembers(int oldSet, int newSet) {
+        if (oldSet == EMPTY || newSet == ALL) {
+            return false;
+        }
+        return oldSet == ALL || computeDelta(oldSet, newSet).hasLosses();
+    }
+
+    /** Returns a shared object that the next call overwrites. */
+    SetDelta computeDelta(int oldSet, int newSet) {
+        delta.compareSets(this, oldSet, newSet);
+        return delta;
+    }
+}

@@ -1,0 +1,156 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.store.RowImages.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Checks each commit of a mirror against {@link ReferenceEvaluator}, and that unreleased change sets stay valid. */
+final class MirrorChecker {
+    private record RowState(String image, BitSet slots) {}
+
+    private record Change(int row, RowState oldState, RowState newState) {}
+
+    private record Batch(long horizon, ChangeSet changeSet, Map<RowKey, Change> changes) {}
+
+    private static final RowState ABSENT_STATE = new RowState("", new BitSet());
+
+    private final Mirror mirror;
+    private final Deque<Batch> unreleasedBatches = new ArrayDeque<>();
+    private final Map<RowKey, Long> createdHorizons = new HashMap<>();
+    private Map<RowKey, RowState> states = Map.of();
+    private BitSet officeSlots = new BitSet();
+
+    MirrorChecker(Mirror mirror, Map<RowKey, byte[]> rows) {
+        this.mirror = mirror;
+        checkRows(rows);
+    }
+
+    void checkCommit(ChangeSet changeSet, Map<RowKey, byte[]> rows) {
+        Map<RowKey, RowState> oldStates = states;
+        BitSet toggledSlots = officeSlots;
+        checkRows(rows);
+        toggledSlots.xor(officeSlots);
+        assertThat(changeSet.getToggledSlots()).isEqualTo(toggledSlots.stream().toArray());
+        long horizon = mirror.getPosition().horizon();
+        Map<RowKey, Change> expected = new HashMap<>();
+        for (RowKey key : Stream.concat(oldStates.keySet().stream(), states.keySet().stream())
+                .toList()) {
+            Change change = new Change(
+                    mirror.findRow(key.table(), key.getKey()),
+                    oldStates.getOrDefault(key, ABSENT_STATE),
+                    states.getOrDefault(key, ABSENT_STATE));
+            if (!change.oldState().equals(change.newState())) {
+                expected.put(key, change);
+                checkVersion(key, change, horizon);
+            }
+        }
+        assertThat(decodeChanges(changeSet)).isEqualTo(expected);
+        unreleasedBatches.add(new Batch(horizon, changeSet, expected));
+    }
+
+    /** Checks and then forgets the batches up to {@code horizon}. */
+    void releaseHorizons(long horizon) {
+        while (!unreleasedBatches.isEmpty() && unreleasedBatches.getFirst().horizon() <= horizon) {
+            Batch batch = unreleasedBatches.removeFirst();
+            assertThat(decodeChanges(batch.changeSet())).isEqualTo(batch.changes());
+            batch.changes()
+                    .forEach((key, change) -> assertThat(mirror.findRow(key.table(), key.getKey()))
+                            .isEqualTo(change.row()));
+        }
+        mirror.releaseHorizons(horizon, horizon);
+    }
+
+    private void checkVersion(RowKey key, Change change, long horizon) {
+        long address = mirror.getAddress(key.table(), change.row());
+        if (address == ABSENT
+                || change.oldState().image().equals(change.newState().image())) {
+            return;
+        }
+        assertThat(mirror.getImages().getChangedHorizon(address)).isEqualTo(horizon);
+        assertThat(mirror.getImages().getCreatedHorizon(address) == horizon)
+                .isEqualTo(change.oldState().equals(ABSENT_STATE));
+        change.newState().slots().stream().limit(1).forEach(slot -> {
+            List<Integer> scanned = new ArrayList<>();
+            mirror.scanRows(
+                    key.table(), change.row(), change.row() + 1, slot, horizon - 1, (row, _) -> scanned.add(row));
+            assertThat(scanned).containsExactly(change.row());
+        });
+    }
+
+    private void checkRows(Map<RowKey, byte[]> rows) {
+        assertThat(mirror.getRowCount()).isEqualTo(rows.size());
+        states = new HashMap<>();
+        createdHorizons.keySet().retainAll(rows.keySet());
+        Map<Long, RowKey> keysByAddress = new HashMap<>();
+        rows.forEach((key, image) -> {
+            int row = mirror.findRow(key.table(), key.getKey());
+            long address = mirror.getAddress(key.table(), row);
+            long createdHorizon = mirror.getImages().getCreatedHorizon(address);
+            assertThat(mirror.getImages().readImage(address)).isEqualTo(image);
+            assertThat(createdHorizon).isEqualTo(createdHorizons.computeIfAbsent(key, _ -> createdHorizon));
+            states.put(key, readState(address, mirror.getSet(key.table(), row)));
+            keysByAddress.put(address, key);
+        });
+        officeSlots = new BitSet();
+        new ReferenceEvaluator(mirror.getDefinition(), rows).computeSlices().forEach((officeId, expected) -> {
+            int slot = mirror.findOfficeSlot(officeId);
+            officeSlots.set(slot);
+            Set<RowKey> scanned = new HashSet<>();
+            for (int table = 0; table < mirror.getDefinition().schema().tables().size(); table++) {
+                mirror.scanRows(
+                        table,
+                        0,
+                        mirror.getRowLimit(table),
+                        slot,
+                        -1,
+                        (_, address) -> scanned.add(keysByAddress.get(address)));
+            }
+            assertThat(scanned).as("slice of office %s", officeId).isEqualTo(expected);
+            assertThat(states.entrySet())
+                    .allMatch(row -> row.getValue().slots().get(slot) == expected.contains(row.getKey()));
+        });
+    }
+
+    private Map<RowKey, Change> decodeChanges(ChangeSet changes) {
+        Map<RowKey, Change> decoded = new HashMap<>();
+        long previousOrder = -1;
+        for (int entry = 0; entry < changes.size(); entry++) {
+            long order = ((long) changes.getTable(entry) << 32) + changes.getRow(entry);
+            assertThat(order).isGreaterThan(previousOrder);
+            previousOrder = order;
+            long oldAddress = changes.getOldAddress(entry);
+            long newAddress = changes.getNewAddress(entry);
+            Change change = new Change(
+                    changes.getRow(entry),
+                    readState(oldAddress, changes.getOldSet(entry)),
+                    readState(newAddress, changes.getNewSet(entry)));
+            assertThat(oldAddress == newAddress)
+                    .isEqualTo(
+                            change.oldState().image().equals(change.newState().image()));
+            byte[] image = mirror.getImages().readImage(newAddress == ABSENT ? oldAddress : newAddress);
+            decoded.put(RowKey.fromImage(mirror.getDefinition().schema(), changes.getTable(entry), image), change);
+        }
+        return decoded;
+    }
+
+    private RowState readState(long address, int set) {
+        long[] words = new long[8];
+        mirror.getSets().copyWords(set, words);
+        return new RowState(
+                address == ABSENT
+                        ? ""
+                        : HexFormat.of().formatHex(mirror.getImages().readImage(address)),
+                BitSet.valueOf(words));
+    }
+}

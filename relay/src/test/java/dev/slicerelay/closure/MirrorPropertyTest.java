@@ -1,0 +1,110 @@
+package dev.slicerelay.closure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** {@code -Dmirror.seeds=N} runs more seeds, and {@code -Dmirror.firstSeed=S} starts at another. */
+class MirrorPropertyTest {
+    @TempDir
+    Path directory;
+
+    static LongStream getSeeds() {
+        long firstSeed = Long.getLong("mirror.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("mirror.seeds", 150));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void incrementalClosureEqualsEvaluationFromScratch(long seed) {
+        Random random = new Random(Hashing.addLong(0, seed));
+        Definition definition = RandomDefinitions.createDefinition(random);
+        // About 63 of 100 possible offices exist at first, so the large databases grow past one word of slots.
+        boolean isLarge = seed % 10 == 0;
+        RandomDatabase database = new RandomDatabase(
+                random,
+                definition,
+                isLarge ? 100 : random.nextInt(2, 10),
+                isLarge ? 120 : random.nextInt(2, 25),
+                random.nextInt(4) > 0);
+        try (Mirror mirror = Mirror.create(directory, definition)) {
+            database.loadInto(mirror);
+            assertThat(mirror.commitBatch(new Position(1, 1, 0)).size()).isZero();
+            runBatches(random, database, mirror, 10);
+            mirror.startCheckpoint().join();
+        }
+        Map<RowKey, byte[]> savedRows;
+        Position savedPosition;
+        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+            runBatches(random, database, mirror, 15);
+            savedRows = database.copyRows();
+            CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
+            runBatches(random, database, mirror, 5);
+            savedPosition = checkpoint.join();
+        }
+        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+            assertThat(mirror.getPosition()).isEqualTo(savedPosition);
+            MirrorChecker checker = new MirrorChecker(mirror, savedRows);
+            IntStream.range(0, definition.schema().tables().size())
+                    .forEach(table -> recopyTable(random, database, mirror, table));
+            checker.checkCommit(commitNext(mirror), database.copyRows());
+        }
+    }
+
+    private static void runBatches(Random random, RandomDatabase database, Mirror mirror, int batchCount) {
+        MirrorChecker checker = new MirrorChecker(mirror, database.copyRows());
+        long releasedHorizon = 0;
+        for (int batch = 0; batch < batchCount; batch++) {
+            Map<RowKey, byte[]> oldRows = database.copyRows();
+            List<RandomDatabase.Write> writes =
+                    new ArrayList<>(database.runTransaction(random.nextInt(random.nextBoolean() ? 4 : 30)));
+            // The sort is stable, so the writes of one key keep their order.
+            long salt = random.nextLong();
+            writes.sort(Comparator.comparingLong(
+                    write -> Hashing.addLong(salt, write.key().hashCode())));
+            writes.forEach(write -> write.applyTo(mirror));
+            if (random.nextInt(8) == 0) {
+                writes.forEach(
+                        write -> new RandomDatabase.Write(write.key(), oldRows.get(write.key())).applyTo(mirror));
+                checker.checkCommit(commitNext(mirror), oldRows);
+                writes.forEach(write -> write.applyTo(mirror));
+            } else if (random.nextInt(8) == 0) {
+                writes.forEach(write -> write.applyTo(mirror));
+                recopyTable(
+                        random,
+                        database,
+                        mirror,
+                        random.nextInt(mirror.getDefinition().schema().tables().size()));
+            }
+            checker.checkCommit(commitNext(mirror), database.copyRows());
+            releasedHorizon = Math.max(releasedHorizon, mirror.getPosition().horizon() - random.nextInt(6));
+            checker.releaseHorizons(releasedHorizon);
+        }
+    }
+
+    private static void recopyTable(Random random, RandomDatabase database, Mirror mirror, int table) {
+        List<byte[]> images = new ArrayList<>(database.getImages(table));
+        Collections.shuffle(images, random);
+        mirror.replaceTable(table);
+        images.forEach(image -> mirror.upsertRow(table, image));
+    }
+
+    static ChangeSet commitNext(Mirror mirror) {
+        return mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
+    }
+}
