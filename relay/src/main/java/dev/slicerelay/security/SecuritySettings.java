@@ -1,0 +1,40 @@
+package dev.slicerelay.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.List;
+
+/**
+ * The secrets that the relays and commands of one source share.
+ *
+ * @param commandSecret authenticates commands to relays
+ * @param adminPassword the administrator's credential for the console
+ * @param identities oldest first; the last is current
+ * @param revision changes with any setting or credential
+ */
+public record SecuritySettings(
+        long installationId,
+        byte[] commandSecret,
+        String adminPassword,
+        List<TlsIdentity> identities,
+        String revision) {
+    /** Returns the fingerprint of the current certificate. */
+    public String getFingerprint() {
+        return identities.getLast().computeFingerprint();
+    }
+
+    public boolean matchesCommandSecret(byte[] secret) {
+        return MessageDigest.isEqual(commandSecret, secret);
+    }
+
+    public boolean matchesAdminPassword(String password) {
+        return MessageDigest.isEqual(adminPassword.getBytes(UTF_8), password.getBytes(UTF_8));
+    }
+
+    /** Omits the secrets. */
+    @Override
+    public String toString() {
+        return "SecuritySettings[revision=" + revision + "]";
+    }
+}

@@ -1,0 +1,138 @@
+package dev.slicerelay.security;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** Creates, lists, rotates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
+public final class TokenStore {
+    private static final String DATA_EXCEPTION_CLASS = "22";
+    private static final String REQUEST_ROTATION =
+            "UPDATE slicerelay.credential SET rotation_nonce = coalesce(rotation_nonce, gen_random_uuid())";
+
+    private final Source source;
+    private final SecurityStore security;
+
+    /**
+     * A valid token.
+     *
+     * @param rotationPending whether the office has yet to store a new secret or the current certificate's fingerprint
+     */
+    public record TokenInfo(long id, String officeId, Instant createdAt, boolean rotationPending) {}
+
+    public TokenStore(Source source) {
+        this.source = source;
+        security = new SecurityStore(source);
+    }
+
+    /** Creates a token for the row of {@code offices} with key {@code officeId}. Its other tokens stay valid. */
+    public Token createToken(Table offices, String officeId) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            String canonicalId = findOfficeId(connection, offices, officeId)
+                    .orElseThrow(() -> new ConfigurationException("office '" + officeId + "' is not in table "
+                            + offices.getDisplayName() + "; insert its row first"));
+            return insertTokens(connection, List.of(canonicalId)).getFirst();
+        }
+    }
+
+    /** Creates a token for each row of {@code offices}. Existing tokens stay valid. */
+    public List<Token> createAllTokens(Table offices) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            String sql = formatQuery(connection, offices, "SELECT o.%1$I::text FROM %2$I.%3$I o ORDER BY o.%1$I");
+            return insertTokens(connection, Sql.queryRows(connection, sql, row -> row.getString(1)));
+        }
+    }
+
+    public List<TokenInfo> listTokens() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return Sql.queryRows(
+                    connection,
+                    "SELECT id, office_id, created_at, rotation_nonce IS NOT NULL OR fingerprint <> ?"
+                            + " FROM slicerelay.credential ORDER BY id",
+                    row -> new TokenInfo(
+                            row.getLong(1),
+                            row.getString(2),
+                            row.getTimestamp(3).toInstant(),
+                            row.getBoolean(4)),
+                    SecurityStore.readSettings(connection).getFingerprint());
+        }
+    }
+
+    /** Revokes the token with {@link TokenInfo#id}, and returns the number of revoked tokens. */
+    public int revokeToken(long id) throws SQLException {
+        return security.executeUpdate("DELETE FROM slicerelay.credential WHERE id = ?", id);
+    }
+
+    /** Revokes every token of an office, and returns their number. */
+    public int revokeOfficeTokens(String officeId) throws SQLException {
+        return security.executeUpdate("DELETE FROM slicerelay.credential WHERE office_id = ?", officeId);
+    }
+
+    /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
+    public int rotateOfficeTokens(String officeId) throws SQLException {
+        return security.executeUpdate(REQUEST_ROTATION + " WHERE office_id = ?", officeId);
+    }
+
+    /** As {@link #rotateOfficeTokens}, for every office. */
+    public int rotateAllTokens() throws SQLException {
+        return security.executeUpdate(REQUEST_ROTATION);
+    }
+
+    private static List<Token> insertTokens(Connection connection, List<String> officeIds) throws SQLException {
+        SecuritySettings settings = SecurityStore.readSettings(connection);
+        String fingerprint = settings.getFingerprint();
+        List<Token> tokens = officeIds.stream()
+                .map(id -> new Token(id, settings.installationId(), SecurityStore.generateSecret(), fingerprint))
+                .toList();
+        Sql.executeUpdate(
+                connection,
+                "INSERT INTO slicerelay.credential (fingerprint, office_id, secret_hash)"
+                        + " SELECT ?, * FROM unnest(?::text[], ?::text[])",
+                fingerprint,
+                officeIds.toArray(String[]::new),
+                tokens.stream()
+                        .map(token -> Token.computeDigest(token.getSecretBytes()))
+                        .toArray(String[]::new));
+        return tokens;
+    }
+
+    /** Compares in the key's type, so that {@code 007} finds office 7. */
+    private static Optional<String> findOfficeId(Connection connection, Table offices, String officeId)
+            throws SQLException {
+        String sql = formatQuery(connection, offices, "SELECT o.%1$I::text FROM %2$I.%3$I o WHERE o.%1$I = ?");
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, officeId, Types.OTHER);
+            try (ResultSet rows = statement.executeQuery()) {
+                return rows.next() ? Optional.of(rows.getString(1)) : Optional.empty();
+            }
+        } catch (SQLException e) {
+            if (String.valueOf(e.getSQLState()).startsWith(DATA_EXCEPTION_CLASS)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Applies PostgreSQL's format() to {@code template} with the key column, the schema and the table. */
+    private static String formatQuery(Connection connection, Table offices, String template) throws SQLException {
+        return Sql.queryRows(
+                        connection,
+                        "SELECT format(?, ?::text, ?::text, ?::text)",
+                        row -> row.getString(1),
+                        template,
+                        offices.getColumns(offices.keyColumns()).getFirst().name(),
+                        offices.namespace(),
+                        offices.name())
+                .getFirst();
+    }
+}

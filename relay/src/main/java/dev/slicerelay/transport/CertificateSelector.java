@@ -1,0 +1,96 @@
+package dev.slicerelay.transport;
+
+import dev.slicerelay.protocol.TlsClient;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.TlsIdentity;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.SniHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.Promise;
+import java.security.GeneralSecurityException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Starts TLS with the certificate that the client pins, which its server name (SNI) identifies. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // A promise's setters return the promise itself.
+final class CertificateSelector {
+    /** The fingerprint of the certificate that a connection uses. */
+    static final AttributeKey<String> FINGERPRINT = AttributeKey.valueOf(CertificateSelector.class, "fingerprint");
+
+    private static final int MAX_CLIENT_HELLO_BYTES = 16 * 1024;
+
+    /** {@link PendingConnections} has one timeout for the handshake and the opening message together. */
+    private static final long NO_HANDSHAKE_TIMEOUT = 0;
+
+    private final Authenticator authenticator;
+    private final Executor handshakeExecutor;
+    private final Map<String, SslContext> contexts = new ConcurrentHashMap<>();
+
+    /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
+    CertificateSelector(Authenticator authenticator, Executor handshakeExecutor) {
+        this.authenticator = authenticator;
+        this.handshakeExecutor = handshakeExecutor;
+        getContext(authenticator.getSettings().identities().getLast());
+    }
+
+    ChannelHandler createHandler(Channel channel) {
+        return new SniHandler(
+                (serverName, promise) -> selectContext(channel, serverName, promise),
+                MAX_CLIENT_HELLO_BYTES,
+                NO_HANDSHAKE_TIMEOUT) {
+            @Override
+            protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
+                SslHandler handler = context.newHandler(allocator, handshakeExecutor);
+                handler.setHandshakeTimeoutMillis(NO_HANDSHAKE_TIMEOUT);
+                return handler;
+            }
+        };
+    }
+
+    private Promise<SslContext> selectContext(
+            Channel channel, @Nullable String serverName, Promise<SslContext> promise) {
+        Runnable completion = () -> {
+            // A client that pins an unknown certificate gets the current one, and reports the mismatch itself.
+            TlsIdentity identity = findIdentity(serverName)
+                    .orElse(authenticator.getSettings().identities().getLast());
+            channel.attr(FINGERPRINT).set(identity.computeFingerprint());
+            promise.setSuccess(getContext(identity));
+        };
+        if (findIdentity(serverName).isPresent()) {
+            completion.run();
+        } else {
+            authenticator.requestRefresh(channel.eventLoop(), _ -> completion.run());
+        }
+        return promise;
+    }
+
+    private Optional<TlsIdentity> findIdentity(@Nullable String serverName) {
+        return authenticator.getSettings().identities().reversed().stream()
+                .filter(identity ->
+                        TlsClient.getServerName(identity.computeFingerprint()).equals(serverName))
+                .findFirst();
+    }
+
+    private SslContext getContext(TlsIdentity identity) {
+        return contexts.computeIfAbsent(identity.computeFingerprint(), fingerprint -> {
+            try {
+                return SslContextBuilder.forServer(identity.decodePrivateKey(), identity.decodeCertificate())
+                        .sslProvider(SslProvider.JDK)
+                        .protocols(TlsClient.PROTOCOL)
+                        .build();
+            } catch (GeneralSecurityException | SSLException e) {
+                throw new IllegalStateException("cannot load TLS certificate " + fingerprint, e);
+            }
+        });
+    }
+}

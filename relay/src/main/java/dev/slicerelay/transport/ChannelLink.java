@@ -1,0 +1,91 @@
+package dev.slicerelay.transport;
+
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.MessageCodec;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
+
+/** A {@link Link} on a Netty channel. A task that throws ends the connection, as a listener that throws does. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports failures through the pipeline.
+final class ChannelLink implements Link {
+    private final Channel channel;
+    private boolean closed;
+
+    ChannelLink(Channel channel) {
+        this.channel = channel;
+    }
+
+    @Override
+    public void send(Message message) {
+        if (isOpen()) {
+            for (byte[] part : MessageCodec.encodeFrame(message)) {
+                channel.write(Unpooled.wrappedBuffer(part), channel.voidPromise());
+            }
+        }
+    }
+
+    @Override
+    public void flush() {
+        channel.flush();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return isOpen() && channel.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(() -> runTask(task));
+        }
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+        channel.eventLoop().schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            channel.flush().close();
+        }
+    }
+
+    /** Closes the connection after everything queued is written, however slowly the peer reads. */
+    void closeWhenFlushed() {
+        closed = true;
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> channel.close());
+    }
+
+    boolean isOpen() {
+        return !closed && channel.isActive();
+    }
+
+    void sendAndFlush(Message message) {
+        send(message);
+        flush();
+    }
+
+    void rejectConnection(Message.Rejection.Reason reason, String detail) {
+        send(new Message.Rejection(reason, detail));
+        close();
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+    }
+}

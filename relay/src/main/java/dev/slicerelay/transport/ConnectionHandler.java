@@ -1,0 +1,178 @@
+package dev.slicerelay.transport;
+
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Message.Rejection.Reason;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.OfficeAccess;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates the opening message of a connection, and then forwards its events while its credential is valid. */
+final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
+    /** The user event after which an office's token is checked again. */
+    static final Object CREDENTIALS_CHANGED = new Object();
+
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
+
+    private final Channel channel;
+    private final ChannelLink link;
+    private final Services services;
+
+    private boolean opened;
+    private Link.@Nullable Listener listener;
+    private @Nullable OfficeAccess access;
+
+    /** What all connections of a server share. */
+    record Services(
+            Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin, PendingConnections pending) {}
+
+    ConnectionHandler(Channel channel, Services services) {
+        this.channel = channel;
+        this.link = new ChannelLink(channel);
+        this.services = services;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Message message) {
+        if (!link.isOpen()) {
+            return;
+        }
+        if (access != null && message instanceof Message.NewToken(String token)) {
+            access.confirmToken(token);
+            checkAccess();
+        } else if (listener != null) {
+            listener.onMessage(message);
+        } else if (!opened) {
+            opened = true;
+            handleOpeningMessage(message);
+        } else if (!(message instanceof Message.Heartbeat)) {
+            throw new MalformedDataException("unexpected " + message.getClass().getSimpleName() + " before Welcome");
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (CREDENTIALS_CHANGED.equals(event)) {
+            checkAccess();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        // Netty fires this inside flush. A scheduled task avoids reentrancy, and lets other connections run first.
+        if (link.isWritable()) {
+            link.schedule(this::notifyWritable, 0);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (listener != null) {
+            listener.onClosed();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+        Throwable cause = thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        if (cause instanceof MalformedDataException) {
+            if (listener != null && link.isOpen()) {
+                LOG.warn("Protocol error from {}: {}", channel.remoteAddress(), cause.getMessage());
+            }
+            link.rejectConnection(Reason.PROTOCOL_ERROR, String.valueOf(cause.getMessage()));
+        } else if (cause instanceof IOException || thrown instanceof DecoderException) {
+            LOG.debug("The connection from {} failed", channel.remoteAddress(), cause);
+            link.close();
+        } else {
+            LOG.error("The session of {} failed", channel.remoteAddress(), cause);
+            link.rejectConnection(Reason.UNAVAILABLE, "internal error; see the relay's log");
+        }
+    }
+
+    private void handleOpeningMessage(Message message) {
+        switch (message) {
+            case Message.Probe _ -> {
+                link.send(new Message.Heartbeat(services.sessions().isReady()));
+                link.close();
+            }
+            case Message.Hello hello ->
+                services.authenticator().requestRefresh(link, fresh -> acceptOffice(hello, fresh));
+            case Message.AdminRequest request ->
+                services.authenticator().requestRefresh(link, fresh -> acceptCommand(request, fresh));
+            default ->
+                throw new MalformedDataException("the first message is "
+                        + message.getClass().getSimpleName() + ", expected Hello, Probe or AdminRequest");
+        }
+    }
+
+    private void acceptOffice(Message.Hello hello, boolean fresh) {
+        if (!link.isOpen()) {
+            return;
+        }
+        OfficeAccess candidate = services.authenticator()
+                .createAccess(
+                        hello, channel.attr(CertificateSelector.FINGERPRINT).get());
+        if (!candidate.isValid()) {
+            rejectCredential(fresh);
+            return;
+        }
+        access = candidate;
+        services.pending().removeConnection(channel);
+        channel.pipeline().get(FrameDecoder.class).allowOfficeFrames();
+        listener = services.sessions().openSession(hello, link);
+        checkAccess();
+    }
+
+    private void acceptCommand(Message.AdminRequest request, boolean fresh) {
+        if (!services.authenticator().getSettings().matchesCommandSecret(request.secret())) {
+            rejectCredential(fresh);
+        } else if (link.isOpen()) {
+            services.pending().removeConnection(channel);
+            AdminExchange exchange = new AdminExchange(link);
+            listener = exchange;
+            exchange.start(services.admin(), request.json());
+        }
+    }
+
+    private void checkAccess() {
+        if (access == null || !link.isOpen()) {
+            return;
+        }
+        if (services.authenticator().isExpired() && services.sessions().isReady()) {
+            // The relay receives changes but no revocations, so it must not deliver them.
+            rejectCredential(false);
+        } else if (access.isValid()) {
+            access.pollReplacementToken()
+                    .ifPresent(token -> link.sendAndFlush(new Message.NewToken(token.formatLine())));
+        } else {
+            LOG.info("Closing the connection from {}, whose token was revoked", channel.remoteAddress());
+            rejectCredential(true);
+        }
+    }
+
+    /** An office exits on {@code UNAUTHORIZED}, so only a copy of the credentials that is {@code fresh} justifies it. */
+    private void rejectCredential(boolean fresh) {
+        if (fresh) {
+            link.rejectConnection(
+                    Reason.UNAUTHORIZED,
+                    "the token is unknown, revoked or for another office; create a new one with 'slicerelay token create'");
+        } else {
+            link.rejectConnection(Reason.UNAVAILABLE, "the relay cannot reach the source to check the token");
+        }
+    }
+
+    private void notifyWritable() {
+        if (listener != null && link.isWritable()) {
+            listener.onWritable();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.slicerelay.transport;
+
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Bounds the number and the lifetime of connections that are not authenticated yet. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel needs no follow-up.
+final class PendingConnections {
+    private final int maxCount;
+    private final Duration timeout;
+
+    /** The timeout task of each connection, oldest first. Guarded by this. */
+    private final LinkedHashMap<Channel, Future<?>> timeouts = new LinkedHashMap<>();
+
+    PendingConnections(int maxCount, Duration timeout) {
+        this.maxCount = maxCount;
+        this.timeout = timeout;
+    }
+
+    /** Adds a new connection. At the limit the oldest is closed, so idle connections cannot exclude new offices. */
+    synchronized void addConnection(Channel channel) {
+        timeouts.put(
+                channel, channel.eventLoop().schedule(() -> channel.close(), timeout.toNanos(), TimeUnit.NANOSECONDS));
+        channel.closeFuture().addListener(_ -> removeConnection(channel));
+        if (timeouts.size() > maxCount) {
+            Channel oldest = timeouts.sequencedKeySet().getFirst();
+            removeConnection(oldest);
+            oldest.close();
+        }
+    }
+
+    synchronized void removeConnection(Channel channel) {
+        Future<?> task = timeouts.remove(channel);
+        if (task != null) {
+            task.cancel(false);
+        }
+    }
+}

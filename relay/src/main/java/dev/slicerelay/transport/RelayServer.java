@@ -1,0 +1,96 @@
+package dev.slicerelay.transport;
+
+import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.security.Authenticator;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** The relay's TLS listener, for offices, probes and commands. Thread-safe. */
+public final class RelayServer implements AutoCloseable {
+    private static final int MAX_PENDING_CONNECTIONS = 8_192;
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A stalled office holds the high watermark plus one message. */
+    private static final WriteBufferWaterMark WATERMARKS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
+
+    private final EventLoopGroup eventLoops;
+    private final ExecutorService handshakeExecutor;
+    private final ChannelGroup connections;
+    private final Channel listener;
+
+    RelayServer(Endpoint address, ConnectionHandler.Services services) {
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        handshakeExecutor = Executors.newFixedThreadPool(
+                Math.max(1, processorCount / 2), new DefaultThreadFactory("tls-handshake", true));
+        CertificateSelector certificates = new CertificateSelector(services.authenticator(), handshakeExecutor);
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                processorCount, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
+        connections = new DefaultChannelGroup(eventLoops.next());
+        services.authenticator()
+                .addChangeListener(() -> connections.forEach(
+                        channel -> channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED)));
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATERMARKS)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        connections.add(channel);
+                        services.pending().addConnection(channel);
+                        channel.pipeline()
+                                .addLast(
+                                        certificates.createHandler(channel),
+                                        new FrameDecoder(),
+                                        new ConnectionHandler(channel, services));
+                    }
+                })
+                .bind(address.resolveAddress())
+                .awaitUninterruptibly();
+        listener = binding.channel();
+        if (!binding.isSuccess()) {
+            close();
+            throw new ConfigurationException("cannot listen on " + address + ": " + binding.cause(), binding.cause());
+        }
+    }
+
+    /** Listens on {@code address}, whose port may be 0, or throws {@link ConfigurationException}. */
+    public static RelayServer start(
+            Endpoint address, Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin) {
+        PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
+        return new RelayServer(address, new ConnectionHandler.Services(authenticator, sessions, admin, pending));
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Stops listening and then closes every connection, so that offices move to another relay at once. */
+    @Override
+    public synchronized void close() {
+        if (!eventLoops.isShuttingDown()) {
+            listener.close().awaitUninterruptibly();
+            eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+            handshakeExecutor.shutdownNow();
+        }
+    }
+}
