@@ -1,0 +1,218 @@
+package dev.slicerelay.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.rules.SourceColumn.Collation;
+import dev.slicerelay.rules.SourceTable.Index;
+import dev.slicerelay.rules.SourceTable.Reference;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link Catalog} in the connection's current snapshot, without locking any user table. */
+final class CatalogReader {
+    private static final int MAX_DECIMAL_PRECISION = 15;
+    /** Keeps every DECIMAL value within the normal range of a double, which is how SQLite stores it. */
+    private static final int MAX_DECIMAL_SCALE = 290;
+
+    private final Connection connection;
+    private final Map<Long, Relation> relations = new LinkedHashMap<>();
+    private final Map<Long, List<Collation>> collations;
+    private final Map<Long, List<SourceColumn>> columns;
+
+    private CatalogReader(Connection connection) throws SQLException {
+        this.connection = connection;
+        queryResource("read-tables.sql", CatalogReader::readRelation)
+                .forEach(relation -> relations.put(relation.id, relation));
+        collations = queryGroups(
+                "read-collations.sql",
+                row -> new Collation(
+                        row.getString("collname"),
+                        row.getBoolean("collisdeterministic"),
+                        row.getBoolean("byte_ordered")));
+        columns = queryGroups("read-columns.sql", this::readColumn);
+    }
+
+    static Catalog readCatalog(Connection connection) throws SQLException {
+        long catalogId = Sql.queryRows(
+                        connection,
+                        "SELECT system_identifier, oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                        row -> Hashing.addLong(row.getLong(1), row.getLong(2)))
+                .getFirst();
+        return new Catalog(catalogId, new CatalogReader(connection).readTables());
+    }
+
+    private Map<Long, SourceTable> readTables() throws SQLException {
+        Map<Long, List<Index>> indexes = queryGroups(
+                "read-indexes.sql",
+                row -> new Index(
+                        Stream.of((Integer[]) row.getArray("column_ids").getArray())
+                                .distinct()
+                                .toList(),
+                        row.getBoolean("indisprimary"),
+                        row.getBoolean("indisunique")));
+        Map<Long, List<Reference>> references = readReferences();
+        Map<Long, String> refusals = findRefusals();
+        Map<Long, SourceTable> tables = new LinkedHashMap<>();
+        relations.forEach((id, relation) -> tables.put(
+                id,
+                new SourceTable(
+                        id,
+                        relation.namespace,
+                        relation.name,
+                        refusals.get(id),
+                        columns.getOrDefault(id, List.of()),
+                        indexes.getOrDefault(id, List.of()),
+                        references.getOrDefault(id, List.of()))));
+        return tables;
+    }
+
+    private Map<Long, String> findRefusals() {
+        Map<Long, String> refusals = new HashMap<>();
+        for (Relation relation : relations.values()) {
+            boolean isPartition = relation.id != relation.rootId;
+            if (isPartition) {
+                refusals.put(
+                        relation.id,
+                        "is a partition; name its partitioned table "
+                                + requireNonNull(relations.get(relation.rootId)).name + " instead");
+            }
+            if (relation.refusal != null) {
+                refusals.putIfAbsent(
+                        relation.rootId,
+                        (isPartition ? "has the partition " + relation.name + ", which " : "") + relation.refusal);
+            }
+        }
+        return refusals;
+    }
+
+    private static Relation readRelation(ResultSet row) throws SQLException {
+        return new Relation(
+                row.getLong("id"),
+                row.getLong("root_id"),
+                row.getString("nspname"),
+                row.getString("relname"),
+                readRefusal(row));
+    }
+
+    private static @Nullable String readRefusal(ResultSet row) throws SQLException {
+        String kind = row.getString("relkind");
+        if (kind.equals("v") || kind.equals("m")) {
+            return "is a view, whose changes fire no trigger; write rules for its base tables";
+        }
+        if (kind.equals("f")) {
+            return "is a foreign table, whose remote changes fire no trigger; copy its rows into an ordinary table";
+        }
+        if (row.getBoolean("unlogged")) {
+            return "is unlogged, so a crash empties it without firing a trigger; run ALTER TABLE ... SET LOGGED";
+        }
+        if (row.getBoolean("inherited")) {
+            return "has inheritance children, across which its key is not unique; convert it to declarative partitioning, or write rules for the child tables only";
+        }
+        if (row.getBoolean("row_security")) {
+            return "has row-level security that can hide rows from this role; connect as its owner and run"
+                    + " ALTER TABLE ... NO FORCE ROW LEVEL SECURITY, or give the role BYPASSRLS";
+        }
+        return row.getBoolean("owned")
+                ? null
+                : "is not owned by this role; connect as its owner, or GRANT the owning role to this one";
+    }
+
+    private SourceColumn readColumn(ResultSet row) throws SQLException {
+        SourceType type = new SourceType(
+                row.getString("type_name"), row.getBoolean("composite"), readStrings(row, "enum_labels"));
+        // A numeric's modifier is 4 plus the precision in the high 16 bits and a signed scale in the low 11 bits.
+        int modifier = row.getInt("modifier") - 4;
+        int scale = (modifier << 21) >> 21;
+        boolean isDecimal = type.getKind() == ValueKind.NUMERIC
+                && modifier >= 0
+                && (modifier >> 16) <= MAX_DECIMAL_PRECISION
+                && Math.abs(scale) <= MAX_DECIMAL_SCALE;
+        Column column = new Column(
+                row.getInt("number"),
+                row.getString("attname"),
+                isDecimal ? ValueKind.DECIMAL : type.getKind(),
+                isDecimal ? scale : 0,
+                row.getString("portable_type"),
+                row.getBoolean("not_null"));
+        Collation collation = collations
+                .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
+                .getFirst();
+        return new SourceColumn(column, type, collation, row.getString("virtual_expression"));
+    }
+
+    /** Returns the distinct foreign keys of each table. */
+    private Map<Long, List<Reference>> readReferences() throws SQLException {
+        Map<List<?>, Reference> distinct = new LinkedHashMap<>();
+        queryResource("read-foreign-keys.sql", this::readReference).stream()
+                .flatMap(Optional::stream)
+                .forEach(key -> distinct.putIfAbsent(
+                        List.of(key.childId(), key.childColumnIds(), key.parentId(), key.parentColumnIds()), key));
+        return distinct.values().stream()
+                .sorted(Comparator.comparing(Reference::name))
+                .collect(Collectors.groupingBy(Reference::childId));
+    }
+
+    /** Reads a foreign key as one between partition roots, with a name that does not depend on any partition. */
+    private Optional<Reference> readReference(ResultSet row) throws SQLException {
+        Relation child = relations.get(row.getLong("conrelid"));
+        Relation parent = relations.get(row.getLong("confrelid"));
+        if (child == null || parent == null) {
+            return Optional.empty();
+        }
+        List<String> childColumns = readStrings(row, "child_columns");
+        String name = child.id == child.rootId
+                ? row.getString("conname")
+                : String.join("_", childColumns) + "_" + requireNonNull(relations.get(parent.rootId)).name + "_fkey";
+        return Optional.of(new Reference(
+                name,
+                child.rootId,
+                getColumnIds(child.rootId, childColumns),
+                parent.rootId,
+                getColumnIds(parent.rootId, readStrings(row, "parent_columns"))));
+    }
+
+    private List<Integer> getColumnIds(long tableId, List<String> names) {
+        List<SourceColumn> tableColumns = requireNonNull(columns.get(tableId));
+        return names.stream()
+                .flatMap(name ->
+                        tableColumns.stream().filter(column -> column.name().equals(name)))
+                .map(SourceColumn::id)
+                .toList();
+    }
+
+    private static List<String> readStrings(ResultSet row, String label) throws SQLException {
+        return List.of((String[]) row.getArray(label).getArray());
+    }
+
+    /** Groups the rows of a query by the object id in its first column. */
+    private <T> Map<Long, List<T>> queryGroups(String resource, Sql.RowMapper<T> mapper) throws SQLException {
+        return queryResource(resource, row -> Map.entry(row.getLong(1), mapper.mapRow(row))).stream()
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+    }
+
+    private <T> List<T> queryResource(String resource, Sql.RowMapper<T> mapper) throws SQLException {
+        return Sql.queryRows(connection, Sql.loadResource(CatalogReader.class, resource), mapper);
+    }
+
+    private record Relation(
+            long id,
+            long rootId,
+            String namespace,
+            String name,
+            @Nullable String refusal) {}
+}

@@ -1,0 +1,34 @@
+package dev.slicerelay.rules;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The columns that must never reach an office, each with the line of the rules file that excludes it. */
+final class ExcludedColumns {
+    private final Map<ColumnId, Integer> lines = new HashMap<>();
+
+    void addColumn(SourceTable table, int columnId, int line) {
+        lines.put(new ColumnId(table.id(), columnId), line);
+    }
+
+    boolean containsColumn(SourceTable table, int columnId) {
+        return lines.containsKey(new ColumnId(table.id(), columnId));
+    }
+
+    /** Fails if any of {@code columnIds}, which {@code dependent} needs, is excluded. */
+    void requireIncluded(SourceTable table, List<Integer> columnIds, String dependent) {
+        for (int columnId : columnIds) {
+            Integer line = lines.get(new ColumnId(table.id(), columnId));
+            if (line != null) {
+                throw new RulesException(
+                        line,
+                        "column " + table.getColumn(columnId).name() + " of table " + table.getDisplayName()
+                                + " cannot be excluded, because " + dependent
+                                + " needs it; remove it from exclude_columns");
+            }
+        }
+    }
+
+    private record ColumnId(long tableId, int attributeNumber) {}
+}

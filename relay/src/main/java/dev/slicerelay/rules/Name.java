@@ -1,0 +1,68 @@
+package dev.slicerelay.rules;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A table name, column name or key as the rules file spells it, with its line. */
+record Name(String text, int line) {
+    private static final Pattern ASCII_UPPER_CASE = Pattern.compile("[A-Z]+");
+
+    static String quoteIdentifier(String identifier) {
+        return '"' + identifier.replace("\"", "\"\"") + '"';
+    }
+
+    /** Folds case as SQLite does, which is in ASCII only. */
+    static String foldAsciiCase(String identifier) {
+        return ASCII_UPPER_CASE
+                .matcher(identifier)
+                .replaceAll(match -> match.group().toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns the candidate with exactly this name, or else the only one that matches case-insensitively. */
+    <T> Optional<T> findMatch(Collection<T> candidates, Function<T, String> getName) {
+        List<T> matches = candidates.stream()
+                .filter(candidate -> getName.apply(candidate).equals(text))
+                .toList();
+        if (matches.isEmpty()) {
+            matches = candidates.stream()
+                    .filter(candidate -> getName.apply(candidate).equalsIgnoreCase(text))
+                    .toList();
+        }
+        if (matches.size() > 1) {
+            throw new RulesException(
+                    line,
+                    "the name \"" + text + "\" is ambiguous; write exactly one of "
+                            + matches.stream().map(getName).toList());
+        }
+        return matches.stream().findFirst();
+    }
+
+    /** Returns a suffix for an error message that suggests the most similar of {@code validNames}. */
+    String suggestNearest(Stream<String> validNames) {
+        String folded = text.toLowerCase(Locale.ROOT);
+        return validNames
+                .min(Comparator.comparingInt(name -> computeEditDistance(folded, name.toLowerCase(Locale.ROOT))))
+                .map(name -> "; the nearest valid name is \"" + name + "\"")
+                .orElse("");
+    }
+
+    private static int computeEditDistance(String left, String right) {
+        int[] distances = IntStream.rangeClosed(0, right.length()).toArray();
+        for (int leftIndex = 0; leftIndex < left.length(); leftIndex++) {
+            int diagonal = distances[0]++;
+            for (int index = 1; index <= right.length(); index++) {
+                int substitution = diagonal + (left.charAt(leftIndex) == right.charAt(index - 1) ? 0 : 1);
+                diagonal = distances[index];
+                distances[index] = Math.min(substitution, Math.min(diagonal, distances[index - 1]) + 1);
+            }
+        }
+        return distances[right.length()];
+    }
+}

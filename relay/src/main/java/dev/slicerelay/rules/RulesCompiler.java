@@ -1,0 +1,159 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.rules.RulesFile.RuleEntry;
+import dev.slicerelay.rules.SourceTable.Reference;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles a rules file against the catalog in the snapshot of a connection with the session settings of {@link
+ * dev.slicerelay.source.Source}. Rules that do not fit the catalog fail with a {@link
+ * dev.slicerelay.model.ConfigurationException}, after which the caller must roll back its transaction.
+ */
+public final class RulesCompiler {
+    private final Connection connection;
+    private final RulesFile file;
+    private final Catalog catalog;
+    private final NameResolver resolver;
+    private final ExcludedColumns excluded;
+    private final Map<Long, Integer> ruleLines = new HashMap<>();
+    private final SchemaBuilder builder;
+    private final SourceTable offices;
+    private final SourceColumn officeId;
+    /** What determines the slices besides the schema. Sorted, so that the order of the rules does not matter. */
+    private final Set<String> signatures = new TreeSet<>();
+
+    private RulesCompiler(Connection connection, RulesFile file, @Nullable String bindings, boolean followsBindings)
+            throws SQLException {
+        this.connection = connection;
+        this.file = file;
+        catalog = CatalogReader.readCatalog(this.connection);
+        resolver = new NameResolver(catalog, Bindings.parseJson(bindings), followsBindings);
+        offices = resolver.resolveTable(file.officesTable());
+        for (RuleEntry entry : file.entries()) {
+            ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
+        }
+        excluded = resolver.resolveExclusions(file.exclusions());
+        builder = new SchemaBuilder(catalog, excluded, ruleLines);
+        officeId = builder.getOfficeIdColumn(offices, file.officesTable().line());
+    }
+
+    /** Compiles installed rules. Names follow the objects in {@code bindings} through renames. */
+    public static Compilation compile(Connection connection, RulesFile file, @Nullable String bindings)
+            throws SQLException {
+        return new RulesCompiler(connection, file, bindings, true).compileFile();
+    }
+
+    /**
+     * Compiles rules that are about to be installed, whose names must be current. {@code previousBindings}, those of the
+     * installed rules, reveal a stale name of an excluded column.
+     */
+    public static Compilation rebind(Connection connection, RulesFile file, @Nullable String previousBindings)
+            throws SQLException {
+        return new RulesCompiler(connection, file, previousBindings, false).compileFile();
+    }
+
+    private Compilation compileFile() throws SQLException {
+        Schema schema = builder.buildSchema(offices, officeId);
+        List<Rule> rules = new ArrayList<>();
+        for (RuleEntry entry : file.entries()) {
+            rules.add(compileRule(entry));
+        }
+        boolean replicated = builder.getTableIndex(offices) >= 0;
+        int officesTable =
+                replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
+        signatures.add("offices " + officesTable + " " + replicated);
+        Definition definition = new Definition(computeId(schema), schema, officesTable, replicated, rules);
+        return new Compilation(definition, resolver.getBindings().formatJson());
+    }
+
+    private Rule compileRule(RuleEntry entry) throws SQLException {
+        SourceTable table = resolver.resolveTable(entry.table());
+        int argument = switch (entry.selector()) {
+            case ALL_OFFICES -> 0;
+            case OFFICE_COLUMN -> resolveOfficeColumn(entry, table);
+            case CHILD_OF -> resolveForeignKey(entry, entry.table(), entry.argument());
+            case PARENT_OF -> resolveForeignKey(entry, entry.argument(), entry.table());
+        };
+        Rule.Selector selector = switch (entry.selector()) {
+            case ALL_OFFICES -> new Rule.AllOffices();
+            case OFFICE_COLUMN -> new Rule.OfficeColumn(argument);
+            case CHILD_OF -> new Rule.ChildOf(argument);
+            case PARENT_OF -> new Rule.ParentOf(argument);
+        };
+        Rule.Filter filter = entry.where() == null ? null : compileFilter(entry, table, entry.where());
+        signatures.add(table.id() + " " + entry.selector().getKey() + " " + argument
+                + (filter == null ? "" : " " + filter.sql()));
+        return new Rule(builder.getTableIndex(table), selector, filter, entry.line());
+    }
+
+    private Rule.Filter compileFilter(RuleEntry entry, SourceTable table, RulesFile.Where where) throws SQLException {
+        throw new RulesException(entry.line(), "unsupported predicate on " + table.name() + ": " + where.sql());
+    }
+
+    private int resolveOfficeColumn(RuleEntry entry, SourceTable table) {
+        SourceColumn column = resolveIncludedColumn(entry, table, entry.argument());
+        KeyCompatibility.findRefusal(column, officeId).ifPresent(refusal -> {
+            throw new RulesException(
+                    entry.argument().line(),
+                    "the office_column of table " + table.getDisplayName() + " cannot be matched with the key of table "
+                            + offices.getDisplayName() + ": " + refusal);
+        });
+        return builder.getColumnIndex(table, column.id());
+    }
+
+    private SourceColumn resolveIncludedColumn(RuleEntry entry, SourceTable table, Name name) {
+        SourceColumn column = resolver.resolveColumn(entry.table(), name);
+        excluded.requireIncluded(table, List.of(column.id()), "the rule on line " + entry.line());
+        return column;
+    }
+
+    private int resolveForeignKey(RuleEntry entry, Name child, Name parent) {
+        Reference key = resolver.resolveForeignKey(child, parent, entry.via(), entry.line());
+        SourceTable source = resolver.resolveTable(entry.argument());
+        int index = builder.getForeignKeyIndex(key);
+        if (index < 0) {
+            throw new RulesException(
+                    entry.line(),
+                    "no rule selects rows of table " + source.getDisplayName()
+                            + ", so this rule selects nothing; add a rule for that table");
+        }
+        return index;
+    }
+
+    /** Hashes everything that determines images and slices, which secondary indexes and unique keys do not. */
+    private long computeId(Schema schema) {
+        List<Table> tables = schema.tables().stream()
+                .map(table -> new Table(
+                        table.id(),
+                        table.namespace(),
+                        table.name(),
+                        table.columns(),
+                        table.keyColumns(),
+                        List.of(),
+                        List.of()))
+                .toList();
+        ByteWriter output = new ByteWriter();
+        output.writeBytes(SchemaCodec.encodeSchema(new Schema(schema.catalogId(), tables, schema.foreignKeys())));
+        output.writeList(signatures, output::writeString);
+        for (Table table : tables) {
+            // SET EXPRESSION changes the values of a virtual column without writing a row or a file.
+            table.columns()
+                    .forEach(column -> output.writeString(
+                            catalog.getTable(table.id()).getColumn(column.id()).virtualExpression()));
+        }
+        return Hashing.hashBytes(output.toByteArray());
+    }
+}

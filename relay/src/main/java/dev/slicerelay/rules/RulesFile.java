@@ -1,0 +1,100 @@
+package dev.slicerelay.rules;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.model.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A syntactically valid rules file. {@link RulesCompiler} resolves its names. */
+public final class RulesFile {
+    private static final int MAX_BYTES = 1 << 20;
+
+    private final String text;
+    private final Name officesTable;
+    private final List<RuleEntry> entries;
+    private final List<Exclusion> exclusions;
+
+    RulesFile(String text, Name officesTable, List<RuleEntry> entries, List<Exclusion> exclusions) {
+        this.text = text;
+        this.officesTable = officesTable;
+        this.entries = entries;
+        this.exclusions = exclusions;
+    }
+
+    /** Parses {@code text}, or throws a {@link ConfigurationException} with the line and the cause. */
+    public static RulesFile parse(String text) {
+        return RulesParser.parseFile(text);
+    }
+
+    /** Reads and parses a UTF-8 file of at most 1 MiB, or throws {@link ConfigurationException}. */
+    public static RulesFile read(Path path) {
+        try (InputStream input = Files.newInputStream(path)) {
+            byte[] bytes = input.readNBytes(MAX_BYTES + 1);
+            if (bytes.length > MAX_BYTES) {
+                throw new ConfigurationException("rules file " + path + " is larger than the limit of 1 MiB");
+            }
+            return parse(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+        } catch (NoSuchFileException e) {
+            throw new ConfigurationException("rules file " + path + " does not exist", e);
+        } catch (CharacterCodingException e) {
+            throw new ConfigurationException("rules file " + path + " is not valid UTF-8; save it as UTF-8", e);
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot read rules file " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the text that was parsed. */
+    public String text() {
+        return text;
+    }
+
+    Name officesTable() {
+        return officesTable;
+    }
+
+    List<RuleEntry> entries() {
+        return entries;
+    }
+
+    List<Exclusion> exclusions() {
+        return exclusions;
+    }
+
+    enum SelectorKind {
+        ALL_OFFICES,
+        OFFICE_COLUMN,
+        CHILD_OF,
+        PARENT_OF;
+
+        String getKey() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * One rule.
+     *
+     * @param argument the value of the selector's key
+     * @param via empty if the rule has none
+     */
+    record RuleEntry(
+            int line,
+            Name table,
+            SelectorKind selector,
+            Name argument,
+            List<Name> via,
+            @Nullable Where where) {}
+
+    record Where(String sql, int line) {}
+
+    record Exclusion(Name table, List<Name> columns) {}
+}

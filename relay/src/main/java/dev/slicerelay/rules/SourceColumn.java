@@ -1,0 +1,28 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Column;
+
+/**
+ * A column in the source's catalog.
+ *
+ * @param replicated the column as relays and offices see it
+ * @param virtualExpression the expression tree of a virtual generated column, otherwise empty
+ */
+record SourceColumn(Column replicated, SourceType type, Collation collation, String virtualExpression) {
+    int id() {
+        return replicated.id();
+    }
+
+    String name() {
+        return replicated.name();
+    }
+
+    /**
+     * A column's collation.
+     *
+     * @param byteOrdered whether it orders text as its UTF-8 bytes
+     */
+    record Collation(String name, boolean deterministic, boolean byteOrdered) {
+        static final Collation NONE = new Collation("default", true, false);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.ValueKind;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A source type, after domains are resolved.
+ *
+ * @param name the SQL name, without a type modifier
+ * @param enumLabels the labels of an enum in their sort order; empty for other types
+ */
+record SourceType(String name, boolean composite, List<String> enumLabels) {
+    private static final Set<String> STRING_TYPES = Set.of("text", "character varying", "bpchar", "name");
+    private static final Set<String> CANONICAL_TEXT_TYPES = Set.of(
+            "uuid",
+            "inet",
+            "cidr",
+            "macaddr",
+            "macaddr8",
+            "\"bit\"",
+            "bit varying",
+            "\"char\"",
+            "oid",
+            "money",
+            "pg_lsn",
+            "time with time zone",
+            "int4range",
+            "int8range",
+            "daterange",
+            "tsrange",
+            "tstzrange",
+            "smallint[]",
+            "integer[]",
+            "bigint[]",
+            "text[]",
+            "character varying[]",
+            "uuid[]");
+
+    static SourceType forName(String name) {
+        return new SourceType(name, false, List.of());
+    }
+
+    /** Returns the kind of this type's values when no precision is declared. */
+    ValueKind getKind() {
+        return switch (name) {
+            case "smallint", "integer", "bigint" -> ValueKind.INTEGER;
+            case "boolean" -> ValueKind.BOOLEAN;
+            case "real" -> ValueKind.REAL;
+            case "double precision" -> ValueKind.DOUBLE;
+            case "numeric" -> ValueKind.NUMERIC;
+            case "date" -> ValueKind.DATE;
+            case "time without time zone" -> ValueKind.TIME;
+            case "timestamp without time zone" -> ValueKind.TIMESTAMP;
+            case "timestamp with time zone" -> ValueKind.TIMESTAMPTZ;
+            case "bpchar" -> ValueKind.PADDED_TEXT;
+            case "bytea" -> ValueKind.BYTES;
+            default -> ValueKind.TEXT;
+        };
+    }
+
+    boolean isString() {
+        return STRING_TYPES.contains(name);
+    }
+
+    boolean isExactNumber() {
+        return getKind() == ValueKind.INTEGER || getKind() == ValueKind.NUMERIC;
+    }
+
+    boolean isNumber() {
+        return isExactNumber() || getKind() == ValueKind.REAL || getKind() == ValueKind.DOUBLE;
+    }
+
+    /** Returns false for types such as interval, citext and jsonb, whose equality cannot be decided from images. */
+    boolean hasImageEquality() {
+        return getKind() != ValueKind.TEXT
+                || isString()
+                || !enumLabels.isEmpty()
+                || CANONICAL_TEXT_TYPES.contains(name);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.slicerelay.rules;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Graph algorithms over tables. */
+final class TableGraph<T> {
+    private final Function<T, List<T>> getSuccessors;
+    private final Map<T, Integer> lowLinks = new HashMap<>();
+    private final List<T> stack = new ArrayList<>();
+    private final List<List<T>> components = new ArrayList<>();
+
+    private TableGraph(Function<T, List<T>> getSuccessors) {
+        this.getSuccessors = getSuccessors;
+    }
+
+    /** Returns the strongly connected components reachable from {@code roots}, successors first (Tarjan's algorithm). */
+    static <T> List<List<T>> findComponents(Collection<T> roots, Function<T, List<T>> getSuccessors) {
+        TableGraph<T> graph = new TableGraph<>(getSuccessors);
+        roots.forEach(graph::visitNode);
+        return graph.components;
+    }
+
+    /** Returns the lowest stack index that {@code node} reaches, or the maximum integer if its component is complete. */
+    private int visitNode(T node) {
+        int index = stack.size();
+        Integer known = lowLinks.putIfAbsent(node, index);
+        if (known != null) {
+            return known;
+        }
+        stack.add(node);
+        int lowLink = index;
+        for (T successor : getSuccessors.apply(node)) {
+            lowLink = Math.min(lowLink, visitNode(successor));
+        }
+        if (lowLink < index) {
+            return lowLink;
+        }
+        List<T> component = stack.subList(index, stack.size());
+        component.forEach(member -> lowLinks.put(member, Integer.MAX_VALUE));
+        components.add(List.copyOf(component));
+        component.clear();
+        return Integer.MAX_VALUE;
+    }
+}

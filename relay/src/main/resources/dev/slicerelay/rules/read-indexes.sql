@@ -1,0 +1,10 @@
+-- Valid B-tree and hash indexes on plain columns and over all rows, without their INCLUDE columns.
+-- The primary key is first and the rest are oldest first, so a new index never changes the choice of a key.
+SELECT i.indrelid, i.indisprimary, i.indisunique,
+       (i.indkey::int2[])[0:i.indnkeyatts - 1]::int4[] AS column_ids
+FROM pg_index i
+JOIN pg_class c ON c.oid = i.indexrelid
+JOIN pg_am m ON m.oid = c.relam
+WHERE i.indrelid >= 16384 AND i.indisvalid AND i.indexprs IS NULL AND i.indpred IS NULL
+  AND (i.indisprimary OR m.amname IN ('btree', 'hash'))
+ORDER BY i.indisprimary DESC, i.indexrelid

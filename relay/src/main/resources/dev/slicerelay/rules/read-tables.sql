@@ -1,0 +1,19 @@
+-- Every relation that a rules file could name, with the root of its partition tree.
+WITH RECURSIVE tree(id, root_id) AS (
+    SELECT oid, oid FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+    UNION ALL
+    SELECT i.inhrelid, tree.root_id
+    FROM tree
+    JOIN pg_inherits i ON i.inhparent = tree.id
+    JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
+)
+SELECT tree.id, tree.root_id, n.nspname, c.relname, c.relkind,
+       c.relpersistence = 'u' AS unlogged,
+       c.relkind = 'r' AND c.oid IN (SELECT inhparent FROM pg_inherits) AS inherited,
+       pg_has_role(c.relowner, 'USAGE') AS owned,
+       c.relrowsecurity AND row_security_active(c.oid) AS row_security
+FROM tree
+JOIN pg_class c ON c.oid = tree.id
+JOIN pg_namespace n ON n.oid = c.relnamespace
+WHERE n.nspname NOT IN ('information_schema', 'slicerelay') AND n.nspname !~ '^pg_'
+ORDER BY n.nspname, c.relname
