@@ -34,8 +34,11 @@ public interface OfficeDatabase extends AutoCloseable {
     void applyDelivery(
             Schema schema, Position from, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount);
 
-    /** Retries the parked, held and retained rows in one transaction. Returns at once if there are none. */
-    void retryExceptions();
+    /**
+     * Retries some of the parked, held and retained rows in one transaction. Returns true if the pass over all of them
+     * needs another call; deliveries may be applied in between.
+     */
+    boolean retryExceptions();
 
     /** Returns a number that changes, during the life of this object, whenever the exception list does. */
     long getExceptionVersion();

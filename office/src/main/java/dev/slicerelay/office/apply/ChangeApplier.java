@@ -1,0 +1,200 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.office.apply.BoundTable.ChildLink;
+import dev.slicerelay.office.apply.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.PendingChanges.Phase;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the row changes of one transaction, each by the cheapest of three paths that is correct for it.
+ *
+ * <ol>
+ *   <li>A chunk is written in bulk if no exception or local definition can affect it.
+ *   <li>Otherwise each row is checked and then written, so that no single write leaves an orphan.
+ *   <li>A row that fails there, but might succeed together with others, is queued for a {@link GroupResolver}.
+ * </ol>
+ *
+ * <p>Parents precede children, so the outcome of a parent is known when its children arrive. That does not hold inside a
+ * foreign key cycle, whose checked inserts and updates are therefore resolved as a group after its last chunk.
+ */
+final class ChangeApplier {
+    private static final Blockage UNTRIED = new Blockage(ExceptionEntry.State.HELD, "", "", false);
+
+    private final Dialect dialect;
+    private final BoundSchema schema;
+    private final PendingChanges pending;
+    private final ApplyMode mode;
+    private final ChangeWriter writer;
+    private final ReferenceChecker checker;
+    private final SqlSession.SqlAction beforeChildLookups;
+    /** The cycle whose inserts and updates are arriving, or -1. */
+    private int openCycle = -1;
+
+    private boolean cycleHasDirectWrites;
+    private boolean cycleHasQueuedChanges;
+
+    /** {@code beforeChildLookups} creates the indexes that were postponed for a bulk load. */
+    ChangeApplier(
+            Dialect dialect,
+            BoundSchema schema,
+            PendingChanges pending,
+            ApplyMode mode,
+            SqlSession.SqlAction beforeChildLookups)
+            throws SQLException {
+        this.dialect = dialect;
+        this.schema = schema;
+        this.pending = pending;
+        this.mode = mode;
+        this.beforeChildLookups = beforeChildLookups;
+        writer = new ChangeWriter(
+                dialect, mode == ApplyMode.IMMEDIATE ? dialect.makeLocalConstraintsImmediate(schema) : () -> {});
+        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+    }
+
+    ChangeWriter getWriter() {
+        return writer;
+    }
+
+    void applyChunk(Message.Chunk chunk) throws SQLException {
+        if (chunk.rowCount() == 0) {
+            return;
+        }
+        RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
+        BoundTable table = schema.getTable(chunk.table());
+        boolean isDelete = chunk.operation() == Operation.DELETE;
+        enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
+        if (mode == ApplyMode.DIRECT && table.allowsDirect(chunk.operation()) && !isNearPendingChanges(table)) {
+            cycleHasDirectWrites = true;
+            if (writer.writeChunk(table, chunk, rows)) {
+                return;
+            }
+        }
+        List<Change> changes = new ArrayList<>(rows.size());
+        for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.getRow(index);
+            Change change = isDelete
+                    ? new Change(chunk.table(), RowWriter.encodeRow(row), null)
+                    : new Change(chunk.table(), RowWriter.encodeKey(table.getTable(), row), RowWriter.encodeRow(row));
+            supersedePendingChange(table, change);
+            changes.add(change);
+        }
+        applyChanges(table, changes);
+    }
+
+    /** Tries pending changes again. */
+    void retryChanges(List<Change> changes) throws SQLException {
+        changes.forEach(change -> change.blockage = null);
+        List<Integer> tables =
+                changes.stream().map(change -> change.table).distinct().sorted().toList();
+        for (int table : tables) {
+            enterCycle(schema.getCycle(table));
+            applyChanges(
+                    schema.getTable(table),
+                    Change.selectMatching(changes, change -> change.table == table && !change.isDelete()));
+        }
+        enterCycle(-1);
+        for (int table : tables.reversed()) {
+            applyChanges(
+                    schema.getTable(table),
+                    Change.selectMatching(changes, change -> change.table == table && change.isDelete()));
+        }
+    }
+
+    /** Resolves everything that is queued. Afterwards each pending change is blocked. */
+    void finishChanges() throws SQLException {
+        enterCycle(-1);
+        if (pending.isInTransaction()) {
+            beforeChildLookups.run();
+            pending.queueAllDependents();
+            new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
+        }
+    }
+
+    private boolean isNearPendingChanges(BoundTable table) {
+        for (ParentLink link : table.getParentLinks()) {
+            if (link.reference() != null
+                    && pending.mayHaveUpserts(link.reference().getForeignKey().parentTable())) {
+                return true;
+            }
+        }
+        return pending.mayHaveChanges(table.getIndex()) || hasPendingChildren(table);
+    }
+
+    private boolean hasPendingChildren(BoundTable table) {
+        for (ChildLink link : table.getChildLinks()) {
+            if (link.reference() != null
+                    && pending.mayHaveChanges(link.reference().getForeignKey().childTable())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void supersedePendingChange(BoundTable table, Change change) throws SQLException {
+        Change previous = pending.mayHaveChanges(change.table) ? pending.findChange(change.table, change.key) : null;
+        if (previous == null) {
+            return;
+        }
+        change.id = previous.id;
+        // If the referenced values change, the rows held by this one have another parent now.
+        if (change.isDelete() != previous.isDelete()
+                || table.getChildLinks().stream().anyMatch(link -> link.successorLookup() != null)) {
+            pending.queueDependents(change);
+        }
+    }
+
+    private void applyChanges(BoundTable table, List<Change> changes) throws SQLException {
+        if (openCycle >= 0) {
+            for (Change change : changes) {
+                change.blockage = UNTRIED;
+                pending.putChange(change, Phase.QUEUED);
+                cycleHasQueuedChanges = true;
+            }
+            return;
+        }
+        writer.readStoredImages(table, changes);
+        if (changes.stream().anyMatch(change -> change.storedImage != null)) {
+            beforeChildLookups.run();
+        }
+        checker.checkPendingParents(table, changes);
+        checker.checkParentsExist(table, table.getParentLinks(), changes);
+        checker.checkChildren(table, changes, ReferenceChecker.Timing.BEFORE_SINGLE_WRITE);
+        writer.writeChanges(table, changes);
+        boolean mayBeMissingParent = hasPendingChildren(table);
+        for (Change change : changes) {
+            if (change.blockage != null) {
+                pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
+            } else if (change.id != 0) {
+                pending.removeChange(change);
+                pending.queueDependents(change);
+            } else if (mayBeMissingParent && !change.isDelete()) {
+                pending.queueDependents(change);
+            }
+        }
+    }
+
+    private void enterCycle(int cycle) throws SQLException {
+        if (cycle == openCycle) {
+            return;
+        }
+        if (cycleHasQueuedChanges) {
+            beforeChildLookups.run();
+            GroupResolver resolver = new GroupResolver(dialect, schema, pending, writer, Phase.QUEUED);
+            resolver.resolveGroup(table -> schema.getCycle(table) == openCycle);
+            if (cycleHasDirectWrites && resolver.hasBlockedChanges()) {
+                throw new RejectedWriteException("a row was blocked after rows that may reference it had been written");
+            }
+        }
+        openCycle = cycle;
+        cycleHasDirectWrites = false;
+        cycleHasQueuedChanges = false;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.SqlSession.SqlAction;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to an office database, with everything in which SQLite and PostgreSQL differ. Not thread-safe. */
+interface Dialect extends AutoCloseable {
+    /** What an error says about its cause. */
+    enum ErrorClass {
+        /** The disk, a lock or the connection. */
+        TRANSIENT,
+        /** The statement would fail for any row, as with a missing privilege. */
+        STATEMENT,
+        /** A constraint, trigger or type rejects a row. */
+        REFUSAL,
+        /** A row conflicts with another row, which a different change may still move. */
+        CONFLICT;
+
+        boolean isCausedByRow() {
+            return this == REFUSAL || this == CONFLICT;
+        }
+    }
+
+    SqlSession getSession();
+
+    RowStatements getRowStatements();
+
+    SchemaStatements getSchemaStatements();
+
+    TableName getTableName(Table table);
+
+    boolean hasStateTable() throws SQLException;
+
+    LocalCatalog readCatalog() throws SQLException;
+
+    /** Returns a number that changes at least whenever a table or foreign key is added or dropped. */
+    long readCatalogVersion() throws SQLException;
+
+    /** Returns whether another connection may have written replicated rows since the last call. */
+    boolean pollExternalWrites() throws SQLException;
+
+    /** Returns whether other connections can commit during a write transaction. */
+    boolean hasConcurrentWriters();
+
+    /** Returns whether an orphan that already exists can hide a new one from the check at commit. */
+    boolean canMaskViolations();
+
+    /** Returns whether {@code table} has an orphan of the kind that {@link #canMaskViolations} describes. */
+    boolean hasMaskingOrphan(TableName table) throws SQLException;
+
+    /** Starts a write transaction. If {@code migrating}, the database may not enforce foreign keys in it. */
+    void beginTransaction(boolean migrating) throws SQLException;
+
+    /** Defers every foreign key that can be deferred until the end of the transaction. */
+    void deferForeignKeys() throws SQLException;
+
+    /** Enters {@link ApplyMode#IMMEDIATE}. Returns the check to run after each write. */
+    SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException;
+
+    void commitTransaction() throws SQLException;
+
+    /** Rolls back the transaction, if one is open. */
+    void rollbackTransaction() throws SQLException;
+
+    ErrorClass classifyDriverError(SQLException error);
+
+    /** Returns the database's own message, without the driver's additions. */
+    String describeError(SQLException error);
+
+    @Override
+    void close() throws SQLException;
+
+    default ErrorClass classifyError(SQLException error) {
+        return error instanceof RejectedWriteException ? ErrorClass.REFUSAL : classifyDriverError(error);
+    }
+
+    /**
+     * Runs {@code action}, and undoes it if it fails. Returns its error, or null. Throws the error if it is transient or
+     * has ended the transaction.
+     */
+    default @Nullable SQLException runInSavepoint(SqlAction action) throws SQLException {
+        SqlSession session = getSession();
+        SQLException failure = null;
+        session.executeUpdate("SAVEPOINT _slicerelay");
+        try {
+            action.run();
+        } catch (SQLException error) {
+            session.evictLastStatement();
+            if (classifyError(error) == ErrorClass.TRANSIENT) {
+                throw error;
+            }
+            try {
+                session.executeSql("ROLLBACK TO _slicerelay");
+            } catch (SQLException rollbackError) {
+                error.addSuppressed(rollbackError);
+                throw error;
+            }
+            failure = error;
+        }
+        session.executeUpdate("RELEASE _slicerelay");
+        return failure;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Names rows as {@code table(value, ...)}. A blocked change refers to its blocker by this label. */
+final class Labels {
+    private Labels() {}
+
+    static String formatLabel(String table, List<String> values) {
+        return table + "(" + String.join(", ", values) + ")";
+    }
+
+    static String formatLabel(Table table, byte[] key) {
+        return formatLabel(table.getDisplayName(), formatKey(table, key));
+    }
+
+    static List<String> formatKey(Table table, byte[] key) {
+        List<Column> columns = new ArrayList<>();
+        table.keyColumns().forEach(column -> columns.add(table.columns().get(column)));
+        Row row = new RowReader(columns).wrap(key);
+        List<String> values = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            values.add(ValueCodec.formatValue(columns.get(index), row, index));
+        }
+        return values;
+    }
+}

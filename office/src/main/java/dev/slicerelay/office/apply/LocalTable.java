@@ -1,0 +1,79 @@
+package dev.slicerelay.office.apply;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A table as the office database defines it, whether replicated or not.
+ *
+ * @param definition SQLite's CREATE TABLE statement; empty in PostgreSQL
+ * @param managed whether the office process created the table, as opposed to the user
+ * @param nameOrder compares identifiers as the database does
+ */
+record LocalTable(
+        TableName name,
+        String definition,
+        boolean managed,
+        boolean hasTriggers,
+        List<LocalColumn> columns,
+        List<LocalIndex> indexes,
+        Comparator<String> nameOrder) {
+
+    /** {@code castType} is {@code type} without the length or precision, to which a cast would silently truncate. */
+    record LocalColumn(String name, String type, String castType, boolean notNull, boolean generated) {}
+
+    /** An expression appears in {@code columns} as an empty name. */
+    record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {}
+
+    LocalTable copyTable() {
+        return new LocalTable(name, definition, managed, hasTriggers, columns, new ArrayList<>(indexes), nameOrder);
+    }
+
+    Optional<LocalColumn> findColumn(String columnName) {
+        return columns.stream()
+                .filter(column -> nameOrder.compare(column.name(), columnName) == 0)
+                .findFirst();
+    }
+
+    LocalColumn getColumn(String columnName) {
+        return findColumn(columnName)
+                .orElseThrow(() -> new OfficeDatabaseException(
+                        "table " + name + " in the office database has no column " + columnName + "; add that column"));
+    }
+
+    List<String> getPrimaryKey() {
+        return indexes.stream()
+                .filter(LocalIndex::primary)
+                .map(LocalIndex::columns)
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    boolean hasUniqueIndex(List<String> columnNames) {
+        return indexes.stream()
+                .anyMatch(index -> index.unique() && !index.partial() && isSameSet(index.columns(), columnNames));
+    }
+
+    /** Returns whether an index starts with {@code columnNames}, in any order. */
+    boolean hasIndexPrefix(List<String> columnNames) {
+        return indexes.stream()
+                .anyMatch(index -> !index.partial()
+                        && index.columns().size() >= columnNames.size()
+                        && isSameSet(index.columns().subList(0, columnNames.size()), columnNames));
+    }
+
+    boolean isSameSet(List<String> first, List<String> second) {
+        return first.size() == second.size() && second.stream().allMatch(column -> findIndex(first, column) >= 0);
+    }
+
+    /** Returns the index of {@code columnName} in {@code columnNames}, or -1. */
+    int findIndex(List<String> columnNames, String columnName) {
+        return IntStream.range(0, columnNames.size())
+                .filter(index -> nameOrder.compare(columnNames.get(index), columnName) == 0)
+                .findFirst()
+                .orElse(-1);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.ValueKind;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges every value with PostgreSQL in its text form. */
+final class PostgresValueCodec extends ValueCodec {
+    PostgresValueCodec(Surrogates surrogates) {
+        super(surrogates);
+    }
+
+    @Override
+    Object encodeNonNull(Column column, Row row, int index) {
+        return PostgresText.formatValue(column, row, index);
+    }
+
+    @Override
+    @Nullable
+    Object readValue(ResultSet result, int resultColumn) throws SQLException {
+        return result.getString(resultColumn);
+    }
+
+    @Override
+    void decodeNonNull(Column column, boolean inForeignKey, Object value, RowWriter output) {
+        String text = value.toString();
+        parseText(column, inForeignKey && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
+    }
+
+    @Override
+    boolean isExactType(Column column, String localType) {
+        return localType.equals(column.sqlType());
+    }
+}

@@ -1,0 +1,30 @@
+package dev.slicerelay.office.apply;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
+interface RowStatements {
+    /** Receives the row that a {@link Lookup} found for the input row at {@code rowIndex}. */
+    @FunctionalInterface
+    interface MatchConsumer {
+        void accept(int rowIndex, ResultSet result) throws SQLException;
+    }
+
+    ValueCodec getCodec();
+
+    int insertRows(BoundTable table, RowBatch rows) throws SQLException;
+
+    /**
+     * Inserts by the fastest means. A conflict with an existing row is no error, but leaves some or all of the rows
+     * uninserted. After an error, the transaction must be rolled back.
+     */
+    int loadRows(BoundTable table, RowBatch rows) throws SQLException;
+
+    int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
+
+    int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
+
+    void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
+}

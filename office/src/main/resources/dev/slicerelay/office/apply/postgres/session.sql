@@ -1,0 +1,22 @@
+-- Text forms must equal those of the source's images.
+SET TimeZone = 'UTC';
+SET IntervalStyle = 'postgres';
+SET extra_float_digits = 3;
+SET bytea_output = 'hex';
+SET lc_monetary = 'C';
+-- A policy that hid a local row from a reference check would let a delete cascade into it.
+SET row_security = off;
+SET default_transaction_isolation = 'read committed';
+SET lock_timeout = '5s';
+SET statement_timeout = 0;
+SET idle_in_transaction_session_timeout = 0;
+-- The session of a dead office must end soon, because it holds the lock that admits the next one.
+SET tcp_keepalives_idle = 10;
+SET tcp_keepalives_interval = 3;
+SET tcp_keepalives_count = 3;
+-- Statements probe an index once per array element, often in a table that has no statistics yet.
+SET enable_seqscan = off;
+SET enable_hashjoin = off;
+SET enable_mergejoin = off;
+SET jit = off;
+SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'

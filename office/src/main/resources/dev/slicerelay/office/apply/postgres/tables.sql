@@ -1,0 +1,6 @@
+SELECT n.nspname, t.relname, '',
+       EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND starts_with(conname, '_slicerelay_key')),
+       t.relhastriggers
+FROM pg_class t
+JOIN pg_namespace n ON n.oid = t.relnamespace
+WHERE t.relkind IN ('r', 'p') AND t.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')
