@@ -36,6 +36,15 @@ final class NameResolver {
         return current;
     }
 
+    boolean followsBindings() {
+        return followsBindings;
+    }
+
+    /** Returns the suffix of an error message that says how to replace installed rules. */
+    String getRerunHint() {
+        return followsBindings ? "; " + RERUN_INIT : "";
+    }
+
     SourceTable resolveTable(Name name) {
         Optional<SourceTable> bound = findBinding(name.text()).map(binding -> catalog.getTable(binding.id()));
         SourceTable table = bound.filter(_ -> followsBindings)
@@ -96,7 +105,7 @@ final class NameResolver {
             throw new RulesException(
                     line,
                     "the rule matches " + matches.size() + " foreign keys" + description + "; select one with "
-                            + choices + (followsBindings ? "; " + RERUN_INIT : ""));
+                            + choices + getRerunHint());
         }
         if (via.isEmpty()) {
             getCurrentBinding(childName)

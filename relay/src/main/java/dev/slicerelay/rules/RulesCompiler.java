@@ -2,11 +2,13 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
 import dev.slicerelay.rules.SourceTable.Reference;
+import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Compiles a rules file against the catalog in the snapshot of a connection with the session settings of {@link
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * dev.slicerelay.model.ConfigurationException}, after which the caller must roll back its transaction.
  */
 public final class RulesCompiler {
+    /** The SQLSTATE classes of invalid data, violated domain constraints, unknown schemas and syntax errors. */
+    private static final String INVALID_PREDICATE_STATES = "(22|23|3F|42)...";
+
     private final Connection connection;
     private final RulesFile file;
     private final Catalog catalog;
@@ -39,7 +47,7 @@ public final class RulesCompiler {
             throws SQLException {
         this.connection = connection;
         this.file = file;
-        catalog = CatalogReader.readCatalog(this.connection);
+        catalog = CatalogReader.readCatalog(connection);
         resolver = new NameResolver(catalog, Bindings.parseJson(bindings), followsBindings);
         offices = resolver.resolveTable(file.officesTable());
         for (RuleEntry entry : file.entries()) {
@@ -100,7 +108,34 @@ public final class RulesCompiler {
     }
 
     private Rule.Filter compileFilter(RuleEntry entry, SourceTable table, RulesFile.Where where) throws SQLException {
-        throw new RulesException(entry.line(), "unsupported predicate on " + table.name() + ": " + where.sql());
+        String context = "in the where predicate of table " + table.getDisplayName() + ": ";
+        PredicateParser parser = new PredicateParser(where.sql(), name -> {
+            SourceColumn column = resolveIncludedColumn(entry, table, new Name(name, where.line()));
+            return new Expression.ColumnReference(
+                    column.withReplicated(builder.buildColumn(table, column)),
+                    builder.getColumnIndex(table, column.id()));
+        });
+        try {
+            PredicateCompiler compiler = new PredicateCompiler(connection);
+            Predicate<Row> predicate = compiler.compilePredicate(parser.parsePredicate());
+            compiler.getEnumOrders().forEach(labels -> signatures.add("enum " + labels));
+            if (!resolver.followsBindings()) {
+                // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
+                Sql.executeScript(
+                        connection,
+                        "SELECT FROM " + Name.quoteIdentifier(table.namespace()) + "."
+                                + Name.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql() + " LIMIT 0");
+            }
+            return new Rule.Filter(parser.formatSql(), predicate);
+        } catch (PredicateException e) {
+            throw new RulesException(where.line(), context + e.getMessage() + resolver.getRerunHint(), e);
+        } catch (PSQLException e) {
+            ServerErrorMessage error = e.getServerErrorMessage();
+            if (error == null || !String.valueOf(error.getSQLState()).matches(INVALID_PREDICATE_STATES)) {
+                throw e;
+            }
+            throw new RulesException(where.line(), context + error.getMessage() + resolver.getRerunHint(), e);
+        }
     }
 
     private int resolveOfficeColumn(RuleEntry entry, SourceTable table) {

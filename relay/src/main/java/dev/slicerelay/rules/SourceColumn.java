@@ -13,6 +13,10 @@ record SourceColumn(Column replicated, SourceType type, Collation collation, Str
         return replicated.id();
     }
 
+    SourceColumn withReplicated(Column column) {
+        return new SourceColumn(column, type, collation, virtualExpression);
+    }
+
     String name() {
         return replicated.name();
     }
@@ -20,7 +24,7 @@ record SourceColumn(Column replicated, SourceType type, Collation collation, Str
     /**
      * A column's collation.
      *
-     * @param byteOrdered whether it orders text as its UTF-8 bytes
+     * @param byteOrdered whether it orders text as bytes in the database encoding
      */
     record Collation(String name, boolean deterministic, boolean byteOrdered) {
         static final Collation NONE = new Collation("default", true, false);

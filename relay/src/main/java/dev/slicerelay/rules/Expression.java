@@ -1,0 +1,50 @@
+package dev.slicerelay.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax tree of a {@code where} predicate. */
+sealed interface Expression {
+    /**
+     * A column of the rule's table.
+     *
+     * @param index the column's index in a row image
+     */
+    record ColumnReference(SourceColumn column, int index) implements Expression {}
+
+    /**
+     * A literal with at most one cast.
+     *
+     * @param literal the literal's token, with its quotes
+     * @param sql the whole constant
+     */
+    record Constant(String literal, String sql) implements Expression {
+        /** Returns whether PostgreSQL infers the type from the other operand. */
+        boolean isUntyped() {
+            return literal.equals(sql) && (literal.endsWith("'") || literal.equalsIgnoreCase("null"));
+        }
+    }
+
+    /** An operand followed by {@code COLLATE "C"}. */
+    record ByteOrdered(Expression operand) implements Expression {}
+
+    record Comparison(String operator, Expression left, Expression right) implements Expression {}
+
+    /** An IN list of at least two constants, which PostgreSQL converts to one common type. */
+    record InList(Expression operand, List<Constant> constants) implements Expression {}
+
+    record Like(
+            Expression operand,
+            Expression pattern,
+            @Nullable Expression escape) implements Expression {}
+
+    record IsNull(Expression operand) implements Expression {}
+
+    record IsTrue(Expression operand) implements Expression {}
+
+    record Not(Expression operand) implements Expression {}
+
+    record And(List<Expression> operands) implements Expression {}
+
+    record Or(List<Expression> operands) implements Expression {}
+}

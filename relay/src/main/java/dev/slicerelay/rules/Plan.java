@@ -1,0 +1,29 @@
+package dev.slicerelay.rules;
+
+import java.util.List;
+
+/**
+ * The effect that installing a rules file would have.
+ *
+ * @param tables the replicated tables, parents first
+ * @param removedTables the tables that only the installed rules reach
+ */
+public record Plan(
+        String officesTable,
+        long officeCount,
+        List<TablePlan> tables,
+        List<String> removedTables,
+        List<OfficePlan> offices) {
+    /**
+     * A replicated table.
+     *
+     * @param reasons one description for each rule and foreign key that reaches the table
+     */
+    public record TablePlan(String table, List<String> reasons, List<String> excludedColumns) {}
+
+    /** One office's rows in each replicated or removed table. */
+    public record OfficePlan(String officeId, List<RowCounts> tables) {}
+
+    /** The rows that an office would hold, and the difference from the installed rules. */
+    public record RowCounts(String table, long heldCount, long gainedCount, long lostCount) {}
+}

@@ -1,0 +1,161 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Plan.OfficePlan;
+import dev.slicerelay.rules.Plan.RowCounts;
+import dev.slicerelay.rules.Plan.TablePlan;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a {@link Plan} in one snapshot of the source, in a transaction that it rolls back. */
+public final class Planner {
+    private static final int SAMPLE_SIZE = 3;
+
+    private final Connection connection;
+    private final Definition proposed;
+    private final @Nullable Definition installed;
+    private final List<Table> proposedTables;
+    private final List<Table> installedTables;
+    private final List<Table> removedTables;
+
+    private Planner(Connection connection, Definition proposed, @Nullable Definition installed) {
+        this.connection = connection;
+        this.proposed = proposed;
+        this.installed = installed;
+        proposedTables = proposed.getOfficeSchema().tables();
+        installedTables =
+                installed == null ? List.of() : installed.getOfficeSchema().tables();
+        removedTables = installedTables.stream()
+                .filter(table -> findTableIndex(proposedTables, table).isEmpty())
+                .toList();
+    }
+
+    /** Plans the change from {@code installed} to {@code proposed} for {@code officeIds} or, if empty, for a sample. */
+    public static Plan createPlan(
+            Source source, Definition proposed, @Nullable Definition installed, List<String> officeIds)
+            throws SQLException {
+        try (Connection connection = source.openConnection()) {
+            connection.setNetworkTimeout(Runnable::run, 0);
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setAutoCommit(false);
+            Plan plan = new Planner(connection, proposed, installed).planOffices(officeIds);
+            connection.rollback();
+            return plan;
+        }
+    }
+
+    private Plan planOffices(List<String> requestedIds) throws SQLException {
+        Table offices = proposed.schema().getTable(proposed.officesTable());
+        String idColumn = "office."
+                + Name.quoteIdentifier(
+                        offices.getColumns(offices.keyColumns()).getFirst().name());
+        List<String> allIds = Sql.queryRows(
+                connection,
+                "SELECT " + idColumn + "::text FROM " + SliceQuery.quoteTable(offices) + " office ORDER BY " + idColumn,
+                row -> row.getString(1));
+        List<OfficePlan> officePlans = new ArrayList<>();
+        for (String officeId : requestedIds.isEmpty() ? sampleOffices(allIds) : requestedIds) {
+            if (!allIds.contains(officeId)) {
+                throw new ConfigurationException(
+                        "office " + officeId + " does not exist in table " + offices.getDisplayName());
+            }
+            officePlans.add(new OfficePlan(officeId, countRows(officeId)));
+        }
+        Catalog catalog = CatalogReader.readCatalog(connection);
+        return new Plan(
+                offices.getDisplayName(),
+                allIds.size(),
+                IntStream.range(0, proposedTables.size())
+                        .mapToObj(index -> planTable(catalog, index))
+                        .toList(),
+                removedTables.stream().map(Table::getDisplayName).toList(),
+                officePlans);
+    }
+
+    /** Returns evenly spaced ids, the first and the last included. */
+    private static List<String> sampleOffices(List<String> ids) {
+        return ids.size() <= SAMPLE_SIZE
+                ? ids
+                : IntStream.range(0, SAMPLE_SIZE)
+                        .mapToObj(index -> ids.get(index * (ids.size() - 1) / (SAMPLE_SIZE - 1)))
+                        .toList();
+    }
+
+    private List<RowCounts> countRows(String officeId) throws SQLException {
+        try (SliceQuery after = SliceQuery.evaluate(connection, proposed, officeId);
+                SliceQuery before = installed == null ? null : SliceQuery.evaluate(connection, installed, officeId)) {
+            List<RowCounts> counts = new ArrayList<>();
+            for (Table table : Stream.concat(proposedTables.stream(), removedTables.stream())
+                    .toList()) {
+                OptionalInt newIndex = findTableIndex(proposedTables, table);
+                OptionalInt oldIndex = findTableIndex(installedTables, table);
+                long newCount = newIndex.isPresent() ? after.getRowCount(newIndex.getAsInt()) : 0;
+                long oldCount = 0;
+                long commonCount = 0;
+                if (before != null && oldIndex.isPresent()) {
+                    oldCount = before.getRowCount(oldIndex.getAsInt());
+                    commonCount = newIndex.isPresent()
+                            ? after.countCommonRows(newIndex.getAsInt(), before, oldIndex.getAsInt())
+                            : 0;
+                }
+                counts.add(new RowCounts(
+                        table.getDisplayName(), newCount, newCount - commonCount, oldCount - commonCount));
+            }
+            return counts;
+        }
+    }
+
+    private TablePlan planTable(Catalog catalog, int index) {
+        Table table = proposedTables.get(index);
+        Stream<String> rules =
+                proposed.rules().stream().filter(rule -> rule.table() == index).map(this::describeRule);
+        Stream<String> references = proposed.schema().foreignKeys().stream()
+                .filter(key -> key.parentTable() == index)
+                .map(key -> "referenced by " + describeForeignKey(key.childTable(), key));
+        List<String> excludedColumns =
+                new ArrayList<>(catalog.getTable(table.id()).getColumnNames());
+        table.columns().forEach(column -> excludedColumns.remove(column.name()));
+        return new TablePlan(
+                table.getDisplayName(), Stream.concat(rules, references).toList(), excludedColumns);
+    }
+
+    private String describeRule(Rule rule) {
+        List<ForeignKey> keys = proposed.schema().foreignKeys();
+        String selector = switch (rule.selector()) {
+            case Rule.AllOffices() -> "all_offices";
+            case Rule.OfficeColumn(int column) ->
+                "office_column "
+                        + proposedTables.get(rule.table()).columns().get(column).name();
+            case Rule.ChildOf(int key) ->
+                "child_of " + describeForeignKey(keys.get(key).parentTable(), keys.get(key));
+            case Rule.ParentOf(int key) ->
+                "parent_of " + describeForeignKey(keys.get(key).childTable(), keys.get(key));
+        };
+        return "line " + rule.line() + ": " + selector
+                + (rule.filter() == null ? "" : " where " + rule.filter().sql());
+    }
+
+    private String describeForeignKey(int otherTable, ForeignKey key) {
+        return proposedTables.get(otherTable).getDisplayName() + " via "
+                + proposedTables.get(key.childTable()).getColumns(key.childColumns()).stream()
+                        .map(Column::name)
+                        .toList();
+    }
+
+    private static OptionalInt findTableIndex(List<Table> tables, Table table) {
+        return IntStream.range(0, tables.size())
+                .filter(index -> tables.get(index).id() == table.id())
+                .findFirst();
+    }
+}

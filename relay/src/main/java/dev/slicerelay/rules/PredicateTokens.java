@@ -1,0 +1,88 @@
+package dev.slicerelay.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A cursor over the SQL tokens of a predicate, without whitespace and comments. */
+final class PredicateTokens {
+    private static final Pattern TOKEN = Pattern.compile("""
+            (?<SKIPPED> \\s+ | --[^\\r\\n]* | /\\* (?: [^*/] | \\*(?!/) | /(?!\\*) )*+ \\*/ )
+            | (?<STRING> [eE]' (?: [^'\\\\] | \\\\. | '' )*+ ' | ' (?: [^'] | '' )*+ ' )
+            | (?<NUMBER> (?: \\d++ \\.?+ \\d*+ | \\.\\d++ ) (?: [eE][+-]?\\d++ )?+ (?! \\w ) )
+            | (?<WORD> [a-zA-Z_[^\\p{ASCII}]] [\\w$[^\\p{ASCII}]]* )
+            | (?<QUOTED> " (?: [^"] | "" )++ " )
+            | (?<SYMBOL> <> | != | <= | >= | :: | . )
+            """, Pattern.COMMENTS | Pattern.DOTALL);
+
+    private final List<Kind> kinds = new ArrayList<>();
+    private final List<String> texts = new ArrayList<>();
+    private int index;
+
+    PredicateTokens(String sql) {
+        Matcher matcher = TOKEN.matcher(sql);
+        while (matcher.find()) {
+            for (Kind kind : Kind.values()) {
+                if (matcher.group(kind.name()) != null) {
+                    kinds.add(kind);
+                    texts.add(matcher.group());
+                }
+            }
+        }
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    boolean isAt(Kind kind) {
+        return index < kinds.size() && kinds.get(index) == kind;
+    }
+
+    /** Returns the current token in lower case, or the empty string at the end. */
+    String peekText() {
+        return index < texts.size() ? Name.foldAsciiCase(texts.get(index)) : "";
+    }
+
+    String readText() {
+        return texts.get(index++);
+    }
+
+    /** Skips the current token if it is the symbol or lower-case keyword {@code expected}. */
+    boolean acceptText(String expected) {
+        boolean matches = peekText().equals(expected);
+        index += matches ? 1 : 0;
+        return matches;
+    }
+
+    void expectText(String expected) {
+        if (!acceptText(expected)) {
+            throw createSyntaxError("\"" + expected.toUpperCase(Locale.ROOT) + "\"");
+        }
+    }
+
+    void replacePrevious(String text) {
+        texts.set(index - 1, text);
+    }
+
+    /** Returns the tokens from {@code start} up to the cursor. */
+    String formatSql(int start) {
+        return String.join(" ", texts.subList(start, index));
+    }
+
+    PredicateException createSyntaxError(String expected) {
+        return new PredicateException("expected " + expected + ", found "
+                + (index < texts.size() ? "\"" + texts.get(index) + "\"" : "the end")
+                + "; a predicate consists of columns, constants, comparisons, IN, BETWEEN, IS, LIKE, AND, OR and NOT");
+    }
+
+    enum Kind {
+        STRING,
+        NUMBER,
+        WORD,
+        QUOTED,
+        SYMBOL
+    }
+}

@@ -1,0 +1,241 @@
+package dev.slicerelay.rules;
+
+import static dev.slicerelay.rules.Name.quoteIdentifier;
+
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * One office's slice, evaluated in SQL at the source, independently of any relay's store.
+ *
+ * <p>Each table's slice is a temporary table of physical row ids, which are stable within one snapshot and need no
+ * knowledge of key types. Rules and then references are applied as steps from one table to another, in topological
+ * order. Inside a cycle the steps repeat until none adds a row, and each reads only the rows added since its last run.
+ * The cost therefore follows the size of the slice, given indexes on the foreign keys that {@code child_of} rules use.
+ */
+public final class SliceQuery implements AutoCloseable {
+    private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+
+    private final Connection connection;
+    private final Definition definition;
+    private final Schema schema;
+    private final Catalog catalog;
+    private final Savepoint savepoint;
+    private final String prefix = "pg_temp.slicerelay_slice_" + INSTANCE_COUNT.incrementAndGet() + "_";
+    private final long[] rowCounts;
+    private final long[] analyzedRowCounts;
+
+    private SliceQuery(Connection connection, Definition definition) throws SQLException {
+        this.connection = connection;
+        this.definition = definition;
+        schema = definition.schema();
+        catalog = CatalogReader.readCatalog(connection);
+        savepoint = connection.setSavepoint();
+        rowCounts = new long[schema.tables().size()];
+        analyzedRowCounts = new long[rowCounts.length];
+    }
+
+    /**
+     * Evaluates the slice of the office whose key, cast to text, is {@code officeId}. An unknown office has no rows. The
+     * connection must be in a REPEATABLE READ transaction that is not read-only.
+     */
+    public static SliceQuery evaluate(Connection connection, Definition definition, String officeId)
+            throws SQLException {
+        SliceQuery query = new SliceQuery(connection, definition);
+        query.createRowIdTables();
+        query.applyRules(officeId);
+        query.applySteps(definition.schema().foreignKeys().stream()
+                .map(key -> new Step(key, false, "true"))
+                .toList());
+        return query;
+    }
+
+    /** Returns a query for the replicated columns of the slice's rows in {@code table}, valid until {@link #close}. */
+    public String getSelect(int table) {
+        return schema.getTable(table).columns().stream()
+                .map(column -> "member." + quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + formatMembers(table)));
+    }
+
+    public long getRowCount(int table) {
+        return rowCounts[table];
+    }
+
+    /** Rolls the transaction back to its state before {@link #evaluate}, which drops the temporary tables. */
+    @Override
+    public void close() throws SQLException {
+        connection.rollback(savepoint);
+        connection.releaseSavepoint(savepoint);
+    }
+
+    /** Counts the rows of {@code table} that are also in {@code other}, where the same table is {@code otherTable}. */
+    long countCommonRows(int table, SliceQuery other, int otherTable) throws SQLException {
+        String query = "SELECT count(*) FROM " + prefix + table + " JOIN " + other.prefix + otherTable
+                + " USING (relation, row_id)";
+        return Sql.queryRows(connection, query, row -> row.getLong(1)).getFirst();
+    }
+
+    static String quoteTable(Table table) {
+        return quoteIdentifier(table.namespace()) + "." + quoteIdentifier(table.name());
+    }
+
+    private void createRowIdTables() throws SQLException {
+        // Each statement runs once, so JIT compilation would cost more than it saves.
+        StringBuilder script = new StringBuilder("SET LOCAL jit = off;");
+        for (int table = 0; table < rowCounts.length; table++) {
+            script.append("CREATE TABLE " + prefix + table + " (batch_offset bigint, relation oid, row_id tid);");
+        }
+        Sql.executeScript(connection, script.toString());
+    }
+
+    private void applyRules(String officeId) throws SQLException {
+        Table offices = schema.getTable(definition.officesTable());
+        SourceColumn idColumn =
+                getSourceColumn(definition.officesTable(), offices.keyColumns().getFirst());
+        String officeQuery = "SELECT FROM " + quoteTable(offices) + " office WHERE office."
+                + quoteIdentifier(idColumn.name()) + "::text = ?";
+        List<Step> steps = new ArrayList<>();
+        for (Rule rule : definition.rules()) {
+            String filter = rule.filter() == null ? "true" : rule.filter().sql();
+            switch (rule.selector()) {
+                case Rule.AllOffices() -> insertRows(rule.table(), filter, officeQuery, officeId);
+                case Rule.OfficeColumn(int column) ->
+                    insertRows(
+                            rule.table(),
+                            filter,
+                            officeQuery + " AND "
+                                    + formatEquality(
+                                            "target", getSourceColumn(rule.table(), column), "office", idColumn),
+                            officeId);
+                case Rule.ChildOf(int key) ->
+                    steps.add(new Step(schema.foreignKeys().get(key), true, filter));
+                case Rule.ParentOf(int key) ->
+                    steps.add(new Step(schema.foreignKeys().get(key), false, filter));
+            }
+        }
+        applySteps(steps);
+    }
+
+    /** Computes the least fixed point of {@code steps}. */
+    private void applySteps(List<Step> steps) throws SQLException {
+        Map<Step, Long> consumedRowCounts = new HashMap<>();
+        List<List<Integer>> components = TableGraph.findComponents(
+                steps.stream().map(Step::getTargetTable).toList(),
+                table -> steps.stream()
+                        .filter(step -> step.getTargetTable() == table)
+                        .map(Step::getSourceTable)
+                        .toList());
+        for (List<Integer> component : components) {
+            List<Step> incoming = steps.stream()
+                    .filter(step -> component.contains(step.getTargetTable()))
+                    .toList();
+            if (incoming.stream().anyMatch(step -> component.contains(step.getSourceTable()))) {
+                createIndexes(component);
+            }
+            boolean progressed = true;
+            while (progressed) {
+                progressed = false;
+                for (Step step : incoming) {
+                    long offset = consumedRowCounts.getOrDefault(step, 0L);
+                    if (offset < rowCounts[step.getSourceTable()]) {
+                        consumedRowCounts.put(step, rowCounts[step.getSourceTable()]);
+                        insertRows(step.getTargetTable(), step.filter, formatStepQuery(step, offset));
+                        progressed = true;
+                    }
+                }
+            }
+        }
+    }
+
+    /** Keeps an iteration of a deep recursion from scanning all rows found so far. */
+    private void createIndexes(List<Integer> tables) throws SQLException {
+        for (int table : tables) {
+            Sql.executeScript(
+                    connection,
+                    "CREATE INDEX ON " + prefix + table + " (batch_offset); CREATE INDEX ON " + prefix + table
+                            + " (row_id)");
+        }
+    }
+
+    /** Adds the rows that satisfy {@code filter} and for which the correlated {@code subquery} returns a row. */
+    private void insertRows(int table, String filter, String subquery, Object... parameters) throws SQLException {
+        String statement = String.format(
+                Locale.ROOT,
+                Sql.loadResource(SliceQuery.class, "insert-slice-rows.sql"),
+                prefix + table,
+                rowCounts[table],
+                quoteTable(schema.getTable(table)),
+                filter,
+                subquery);
+        rowCounts[table] += Sql.executeUpdate(connection, statement, parameters);
+        if (rowCounts[table] > 2 * analyzedRowCounts[table]) {
+            Sql.executeScript(connection, "ANALYZE " + prefix + table);
+            analyzedRowCounts[table] = rowCounts[table];
+        }
+    }
+
+    private String formatStepQuery(Step step, long offset) {
+        ForeignKey key = step.key;
+        StringBuilder query = new StringBuilder(
+                "SELECT FROM " + formatMembers(step.getSourceTable()) + " WHERE ids.batch_offset >= " + offset);
+        for (int index = 0; index < key.childColumns().size(); index++) {
+            query.append(" AND ")
+                    .append(formatEquality(
+                            step.toChildren ? "target" : "member",
+                                    getSourceColumn(
+                                            key.childTable(), key.childColumns().get(index)),
+                            step.toChildren ? "member" : "target",
+                                    getSourceColumn(
+                                            key.parentTable(),
+                                            key.parentColumns().get(index))));
+        }
+        return query.toString();
+    }
+
+    private String formatMembers(int table) {
+        return prefix + table + " ids JOIN " + quoteTable(schema.getTable(table))
+                + " member ON member.ctid = ids.row_id AND member.tableoid = ids.relation";
+    }
+
+    /** Returns a foreign key's equality, which unlike a plain {@code =} uses the parent's type and tolerates two collations. */
+    private static String formatEquality(
+            String childAlias, SourceColumn child, String parentAlias, SourceColumn parent) {
+        return parentAlias + "." + quoteIdentifier(parent.name()) + " = " + childAlias + "."
+                + quoteIdentifier(child.name())
+                + (parent.type().getKind() == ValueKind.PADDED_TEXT ? "::bpchar" : "")
+                + (child.collation().equals(parent.collation()) ? "" : " COLLATE \"default\"");
+    }
+
+    private SourceColumn getSourceColumn(int tableIndex, int column) {
+        Table table = schema.getTable(tableIndex);
+        return Optional.ofNullable(catalog.tables().get(table.id()))
+                .flatMap(source -> source.findColumn(table.columns().get(column).id()))
+                .orElseThrow(() -> new IllegalStateException(
+                        "table " + table.getDisplayName() + " changed after the rules were compiled; retry"));
+    }
+
+    /** Propagates membership along a foreign key, in one direction, to the rows that satisfy {@code filter}. */
+    private record Step(ForeignKey key, boolean toChildren, String filter) {
+        int getSourceTable() {
+            return toChildren ? key.parentTable() : key.childTable();
+        }
+
+        int getTargetTable() {
+            return toChildren ? key.childTable() : key.parentTable();
+        }
+    }
+}
