@@ -5,6 +5,7 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -46,6 +47,9 @@ public final class SchemaCodec {
                     parent,
                     readIndexes(input, tables.get(parent).columns()));
         });
+        if (input.hasRemaining()) {
+            throw new MalformedDataException("trailing bytes after a schema of " + tables.size() + " tables");
+        }
         return new Schema(catalogId, tables, foreignKeys);
     }
 

@@ -1,0 +1,207 @@
+package dev.slicerelay.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Round trips of random values, and mutated encodings that must decode or fail with {@link MalformedDataException}. */
+class CodecTest {
+    private static final int MUTATION_COUNT = 200;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 40);
+    }
+
+    @Test
+    void generatesEveryMessageType() {
+        assertThat(generateMessages(new Random(0)).stream().<Class<?>>map(Message::getClass))
+                .containsOnly(Message.class.getPermittedSubclasses());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decodesMessages(int seed) {
+        Random random = new Random(seed);
+        for (Message message : generateMessages(random)) {
+            byte[] body = MessageCodec.encodeMessage(message);
+            assertThat(MessageCodec.decodeMessage(body))
+                    .hasSameClassAs(message)
+                    .usingRecursiveComparison()
+                    .withEqualsForType(BitSet::equals, BitSet.class)
+                    .isEqualTo(message);
+            ByteArrayOutputStream frame = new ByteArrayOutputStream();
+            MessageCodec.encodeFrame(message).forEach(frame::writeBytes);
+            assertThat(frame.toByteArray())
+                    .isEqualTo(ByteBuffer.allocate(4 + body.length)
+                            .putInt(body.length)
+                            .put(body)
+                            .array());
+            fuzzDecoder(random, body, MessageCodec::decodeMessage);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decodesSchemas(int seed) {
+        Random random = new Random(seed);
+        Schema schema = generateSchema(random);
+        byte[] bytes = SchemaCodec.encodeSchema(schema);
+        assertThat(SchemaCodec.decodeSchema(bytes)).isEqualTo(schema);
+        assertThatThrownBy(() -> SchemaCodec.decodeSchema(Arrays.copyOf(bytes, bytes.length + 1)))
+                .isInstanceOf(MalformedDataException.class);
+        fuzzDecoder(random, bytes, SchemaCodec::decodeSchema);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void decodesChunks(int seed) {
+        Random random = new Random(seed);
+        Schema schema = generateSchema(random);
+        Operation operation = Operation.values()[seed % Operation.values().length];
+        List<Column> columns = ChunkCodec.getChunkColumns(schema.getTable(0), operation);
+        int rowCount = List.of(0, 1, 9, 300, ChunkCodec.MAX_ROW_COUNT).get(seed % 5);
+        List<byte[]> images = IntStream.range(0, rowCount)
+                .mapToObj(row -> generateImage(random, columns, row))
+                .toList();
+        Message.Chunk chunk = ChunkCodec.encodeChunk(schema, 0, operation, null, images);
+        assertThat(decodeImages(schema, chunk)).isEqualTo(images.toArray(byte[][]::new));
+        fuzzDecoder(
+                random,
+                chunk.payload(),
+                payload -> decodeImages(schema, new Message.Chunk(0, operation, null, rowCount, payload)));
+    }
+
+    private static byte[][] decodeImages(Schema schema, Message.Chunk chunk) {
+        RowBlock block = ChunkCodec.decodeChunk(schema, chunk);
+        return IntStream.range(0, block.getRowCount())
+                .mapToObj(row -> RowWriter.encodeRow(block.moveTo(row)))
+                .toArray(byte[][]::new);
+    }
+
+    private static void fuzzDecoder(Random random, byte[] valid, Consumer<byte[]> decoder) {
+        for (int iteration = 0; iteration < MUTATION_COUNT; iteration++) {
+            byte[] input = mutateBytes(random, valid);
+            Throwable failure = catchThrowable(() -> decoder.accept(input));
+            if (failure != null) {
+                assertThat(failure).as("mutation %d", iteration).isInstanceOf(MalformedDataException.class);
+            }
+        }
+    }
+
+    private static byte[] mutateBytes(Random random, byte[] valid) {
+        byte[] bytes = valid.clone();
+        int offset = random.nextInt(random.nextBoolean() ? bytes.length : Math.min(16, bytes.length));
+        switch (random.nextInt(5)) {
+            case 0 -> bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 4));
+            case 1 -> bytes = generateBytes(random);
+            case 2 -> bytes[offset] ^= (byte) (1 << random.nextInt(8));
+            case 3 -> bytes[offset] = (byte) random.nextInt();
+            default -> Arrays.fill(bytes, offset, Math.min(bytes.length, offset + random.nextInt(12)), (byte) -1);
+        }
+        return bytes;
+    }
+
+    private static List<Message> generateMessages(Random random) {
+        Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
+        OfficeReport report =
+                new OfficeReport(position, generateLong(random), 2, 3, 4, random.nextBoolean(), "disk full");
+        ExceptionEntry entry =
+                new ExceptionEntry("price", List.of("1", "é"), ExceptionEntry.State.HELD, "reason", "product(1)");
+        InventoryQuery query =
+                new InventoryQuery(List.of(new InventoryQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))));
+        return List.of(
+                new Message.Hello(
+                        "Zürich 1", generateBytes(random), report, generateLong(random), generateLong(random), 7),
+                new Message.Probe(),
+                new Message.AdminRequest(generateBytes(random), "{}"),
+                new Message.AdminResponse("[1]", random.nextBoolean()),
+                new Message.Welcome(null),
+                new Message.Welcome(generateSchema(random)),
+                new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
+                new Message.Heartbeat(random.nextBoolean()),
+                new Message.Begin(position, generateLong(random), Integer.MAX_VALUE, generateLong(random)),
+                new Message.Chunk(3, Operation.UPDATE, BitSet.valueOf(generateBytes(random)), 5, generateBytes(random)),
+                new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),
+                new Message.Commit(position),
+                new Message.Ack(report),
+                new Message.Status(report),
+                new Message.ExceptionPage(true, false, List.of(entry, entry)),
+                new Message.RetryParked(),
+                new Message.NewToken("token"),
+                new Message.InventoryRequest(generateLong(random), query),
+                new Message.InventoryPage(generateLong(random), generateBytes(random), random.nextBoolean()),
+                new Message.EndInspection(generateLong(random)));
+    }
+
+    private static Schema generateSchema(Random random) {
+        List<Table> tables = new ArrayList<>();
+        for (int table = 0; table < 2; table++) {
+            List<Column> columns = IntStream.range(0, random.nextInt(2, 20))
+                    .mapToObj(id -> new Column(
+                            id,
+                            "c" + id,
+                            ValueKind.values()[random.nextInt(ValueKind.values().length)],
+                            random.nextInt(-3, 9),
+                            "text",
+                            random.nextBoolean()))
+                    .toList();
+            tables.add(new Table(
+                    generateLong(random),
+                    "public",
+                    "t" + table,
+                    columns,
+                    List.of(1, 0),
+                    List.of(List.of(1)),
+                    List.of(List.of(0))));
+        }
+        return new Schema(generateLong(random), tables, List.of(new ForeignKey("key", 1, List.of(0), 0, List.of(1))));
+    }
+
+    /** Even columns ascend, which selects delta encoding. Every third column has NULLs. */
+    private static byte[] generateImage(Random random, List<Column> columns, int row) {
+        RowWriter writer = new RowWriter(columns.size());
+        for (Column column : columns) {
+            if (column.id() % 3 == 2 && random.nextBoolean()) {
+                writer.addNull();
+            } else if (column.kind().isLong()) {
+                writer.addLong(column.id() % 2 == 0 ? Long.MAX_VALUE - 100 + row : generateLong(random));
+            } else {
+                byte[] value = generateBytes(random);
+                writer.addBytes(value, 0, value.length);
+            }
+        }
+        return writer.finishRow();
+    }
+
+    private static long generateLong(Random random) {
+        return random.nextInt(5) == 0 ? Long.MIN_VALUE - random.nextInt(2) : random.nextLong() >> random.nextInt(64);
+    }
+
+    private static byte[] generateBytes(Random random) {
+        byte[] bytes = new byte[random.nextInt(24)];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,40 @@
+package dev.slicerelay.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokenTest {
+    private static final Token TOKEN = new Token("Zürich: 100%\n+1", -5, "ab".repeat(32), "cd".repeat(32));
+
+    @Test
+    void formatsAnyOfficeIdAsOneLine() {
+        assertThat(TOKEN.formatLine()).matches("[!-~]+");
+        assertThat(Token.parse(TOKEN.formatLine() + "\r\n")).isEqualTo(TOKEN);
+    }
+
+    @Test
+    void omitsSecretFromErrorsAndToString() {
+        assertThat(TOKEN.toString()).doesNotContain("abab");
+        assertThatThrownBy(() -> Token.parse(TOKEN.formatLine() + "0"))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageNotContaining("abab");
+    }
+
+    @Test
+    void replacesTargetOfSymbolicLinkWithPrivateFile(@TempDir Path directory) throws IOException {
+        Path target = Files.writeString(directory.resolve("target"), "old");
+        Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+        TOKEN.writeFile(link);
+        assertThat(Token.readFile(target)).isEqualTo(TOKEN);
+        assertThat(Files.getPosixFilePermissions(target)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(directory.toFile().list()).containsOnly("target", "link");
+    }
+}

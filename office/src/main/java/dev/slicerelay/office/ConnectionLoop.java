@@ -1,0 +1,203 @@
+package dev.slicerelay.office;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.office.RelayDialer.RelayConnection;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives a session over real connections, and reconnects until it is stopped or its token is rejected. */
+final class ConnectionLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionLoop.class);
+
+    private static final long MAX_SILENCE_MILLIS = 15_000;
+    private static final long INITIAL_BACKOFF_MILLIS = 100;
+    private static final long MAX_BACKOFF_MILLIS = 4_000;
+    private static final long INITIAL_FAILBACK_MILLIS = 8_000;
+    private static final long MAX_FAILBACK_MILLIS = 60_000;
+
+    /** A connection that lasts this long resets the backoff. */
+    private static final long STABLE_CONNECTION_MILLIS = 1_000;
+
+    /** A failback that lasts this long resets the failback interval, which otherwise doubles. */
+    private static final long STABLE_FAILBACK_MILLIS = 5_000;
+
+    private final List<Endpoint> relays;
+    private final TokenFile tokenFile;
+    private final OfficeSession session;
+    private final CountDownLatch stopSignal;
+
+    /** The order of the next connection attempts. */
+    private final Deque<Endpoint> candidates;
+
+    private @Nullable Endpoint stickyRelay;
+    private int failureCount;
+    private int failbackCount;
+    private String loggedFailure = "";
+
+    ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
+        this.stopSignal = stopSignal;
+        this.relays = FailoverPolicy.rankRelays(tokenFile.getToken().officeId(), relays);
+        this.tokenFile = tokenFile;
+        this.session = session;
+        candidates = new ArrayDeque<>(this.relays);
+    }
+
+    static long getMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    /** Runs until the stop signal. Throws {@link RejectedException} if the token is not valid. */
+    void run() throws InterruptedException {
+        while (isRunning()) {
+            Optional<RelayConnection> connection =
+                    tokenFile.getDialer().connect(List.copyOf(candidates), stickyRelay, failureCount);
+            if (connection.isEmpty() || !serveConnection(connection.orElseThrow())) {
+                waitForRetry(Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount++));
+            }
+        }
+    }
+
+    /** Returns true if the office left for a relay that is known to be ready, and false after a failure. */
+    private boolean serveConnection(RelayConnection connection) {
+        Endpoint relay = connection.relay();
+        long startMillis = getMonotonicMillis();
+        preferRelay(relay);
+        try (SocketLink link = new SocketLink(connection.socket())) {
+            session.onConnected(
+                    link, tokenFile.getToken().officeId(), tokenFile.getToken().getSecretBytes());
+            link.startWriter();
+            receiveMessages(connection);
+            return true;
+        } catch (IOException e) {
+            logFailure("Lost the connection to relay " + relay + ": " + e.getMessage());
+            if (getMonotonicMillis() - startMillis >= STABLE_CONNECTION_MILLIS) {
+                failureCount = 0;
+            } else if (failureCount > 0 && !session.hasResumableWork()) {
+                avoidRelay(relay);
+            }
+        } catch (RejectedException e) {
+            if (e.getReason() == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
+                throw e;
+            }
+            logFailure("A relay rejected the session (" + e.getReason() + "), will retry: " + e.getMessage());
+            avoidRelay(relay);
+        } catch (MalformedDataException e) {
+            logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
+            avoidRelay(relay);
+        } catch (RuntimeException e) {
+            logLocalFailure(e);
+        } finally {
+            stickyRelay = session.hasResumableWork() && relay.equals(candidates.getFirst()) ? relay : null;
+            session.onDisconnected();
+        }
+        return false;
+    }
+
+    private void receiveMessages(RelayConnection connection) throws IOException {
+        Endpoint relay = connection.relay();
+        long startMillis = getMonotonicMillis();
+        int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
+        FailoverPolicy policy = new FailoverPolicy(
+                relays,
+                relay,
+                failbackMillis,
+                (probed, sticky, attemptCount) -> tokenFile.getDialer().findReadyRelay(probed, sticky, attemptCount));
+        while (isRunning()) {
+            receiveMessage(connection, policy);
+            long nowMillis = getMonotonicMillis();
+            if (nowMillis - startMillis >= STABLE_FAILBACK_MILLIS && relay.equals(relays.getFirst())) {
+                failbackCount = 0;
+            }
+            long silenceMillis = connection.socket().getSilenceMillis();
+            if (silenceMillis >= MAX_SILENCE_MILLIS) {
+                throw new SocketTimeoutException("it sent nothing for " + silenceMillis + " ms");
+            }
+            FailoverPolicy.Move move =
+                    policy.chooseMove(nowMillis, silenceMillis, session.isIdle(), session.hasResumableWork());
+            if (move != null) {
+                LOG.info("Moving from relay {} ({}) to relay {}", relay, move.cause(), move.target());
+                failbackCount += move.cause() == FailoverPolicy.Cause.NOT_PREFERRED ? 1 : 0;
+                preferRelay(move.target());
+                return;
+            }
+        }
+    }
+
+    private void receiveMessage(RelayConnection connection, FailoverPolicy policy) throws IOException {
+        Message message = connection.socket().pollMessage(session.runTimers());
+        if (message == null) {
+            return;
+        }
+        session.onMessage(message);
+        if (message instanceof Message.Commit) {
+            failureCount = 0;
+            loggedFailure = "";
+        } else if (message instanceof Message.Heartbeat(boolean ready)) {
+            policy.onHeartbeat(ready, getMonotonicMillis());
+        } else if (message instanceof Message.Welcome) {
+            LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
+        }
+    }
+
+    /** Makes {@code relay} the first candidate, followed by the others in order of preference after a success. */
+    private void preferRelay(Endpoint relay) {
+        if (failureCount == 0) {
+            candidates.clear();
+            candidates.addAll(relays);
+        }
+        candidates.remove(relay);
+        candidates.addFirst(relay);
+    }
+
+    private void avoidRelay(Endpoint relay) {
+        candidates.remove(relay);
+        candidates.addLast(relay);
+    }
+
+    private void waitForRetry(long delayMillis) throws InterruptedException {
+        long deadlineMillis = getMonotonicMillis() + delayMillis;
+        while (isRunning() && getMonotonicMillis() < deadlineMillis) {
+            try {
+                long waitMillis = Math.min(session.runTimers(), deadlineMillis - getMonotonicMillis());
+                boolean _ = stopSignal.await(waitMillis, TimeUnit.MILLISECONDS);
+            } catch (RuntimeException e) {
+                logLocalFailure(e);
+            }
+        }
+    }
+
+    private boolean isRunning() {
+        return stopSignal.getCount() > 0;
+    }
+
+    private void logLocalFailure(RuntimeException failure) {
+        if (failure instanceof OfficeDatabaseException
+                || failure instanceof UncheckedIOException
+                || failure instanceof ConfigurationException) {
+            logFailure("Cannot update the office database, will retry: " + failure.getMessage());
+        } else {
+            LOG.error("Unexpected failure, will retry", failure);
+        }
+    }
+
+    private void logFailure(String failure) {
+        if (isRunning() && !failure.equals(loggedFailure)) {
+            LOG.warn("{}", failure);
+        }
+        loggedFailure = failure;
+    }
+}

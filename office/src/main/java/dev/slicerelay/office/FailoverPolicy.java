@@ -1,0 +1,155 @@
+package dev.slicerelay.office;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when an office leaves the relay of one connection, and for which relay. It has no I/O or clock of its own.
+ *
+ * <p>Silence alone does not distinguish a dead relay from a stalled link or an overloaded machine. The office therefore
+ * keeps its connection while it probes, and moves only if a probe succeeds while the cause persists. A stall that delays
+ * the heartbeats delays the probe too.
+ */
+final class FailoverPolicy {
+    /** Two and a half heartbeat intervals. */
+    static final long SILENCE_THRESHOLD_MILLIS = Message.Heartbeat.INTERVAL_MILLIS * 5L / 2;
+
+    static final long UNREADY_GRACE_MILLIS = 500;
+    static final long RESUMABLE_UNREADY_GRACE_MILLIS = 5_000;
+
+    private static final long PROBE_INTERVAL_MILLIS = 500;
+    private static final long MAX_PROBE_INTERVAL_MILLIS = 4_000;
+
+    /** Covers the interval between a reconciliation's inspection and its delivery. */
+    private static final long RESUMABLE_COOLDOWN_MILLIS = 3_000;
+
+    private final List<Endpoint> relays;
+    private final Endpoint current;
+    private final long failbackIntervalMillis;
+    private final Prober prober;
+
+    private Cause cause = Cause.NONE;
+    private @Nullable Future<Optional<Endpoint>> probe;
+    private int failedProbeCount;
+    private long nextProbeMillis;
+    private long unreadySinceMillis;
+    private long unreadyUntilMillis = Long.MIN_VALUE;
+    private long cooldownUntilMillis = Long.MIN_VALUE;
+
+    /** Why the office looks for another relay. */
+    enum Cause {
+        NONE,
+        SILENT,
+        NOT_READY,
+        NOT_PREFERRED
+    }
+
+    record Move(Endpoint target, Cause cause) {}
+
+    /** Probes relays without blocking the caller. */
+    interface Prober {
+        /**
+         * Finds the first ready relay of {@code candidates}, or {@code sticky} if that one is then ready as well. Timeouts
+         * grow with {@code failedAttemptCount}.
+         */
+        Future<Optional<Endpoint>> findReadyRelay(
+                List<Endpoint> candidates, @Nullable Endpoint sticky, int failedAttemptCount);
+    }
+
+    /** Creates the policy for a connection to {@code current}. {@code relays} is in order of preference. */
+    FailoverPolicy(List<Endpoint> relays, Endpoint current, long failbackIntervalMillis, Prober prober) {
+        this.relays = relays;
+        this.current = current;
+        this.failbackIntervalMillis = failbackIntervalMillis;
+        this.prober = prober;
+    }
+
+    /** Orders relays by rendezvous hashing, so that adding or removing a relay moves only its own offices. */
+    static List<Endpoint> rankRelays(String officeId, List<Endpoint> relays) {
+        return relays.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(relay -> Hashing.hashBytes((relay + " " + officeId).getBytes(UTF_8))))
+                .toList();
+    }
+
+    /** Records readiness. An unready state expires, because a relay that is delivering again sends no heartbeats. */
+    void onHeartbeat(boolean ready, long nowMillis) {
+        if (nowMillis >= unreadyUntilMillis) {
+            unreadySinceMillis = nowMillis;
+        }
+        unreadyUntilMillis = ready ? Long.MIN_VALUE : nowMillis + SILENCE_THRESHOLD_MILLIS;
+    }
+
+    /**
+     * Returns the move to make now, or null to stay.
+     *
+     * @param idle {@link OfficeSession#isIdle}
+     * @param resumable {@link OfficeSession#hasResumableWork}
+     */
+    @Nullable
+    Move chooseMove(long nowMillis, long silenceMillis, boolean idle, boolean resumable) {
+        if (resumable) {
+            cooldownUntilMillis = nowMillis + RESUMABLE_COOLDOWN_MILLIS;
+        }
+        Cause newCause = determineCause(nowMillis, silenceMillis, resumable);
+        boolean failback = newCause == Cause.NOT_PREFERRED;
+        if (newCause != cause) {
+            cause = newCause;
+            probe = null;
+            failedProbeCount = 0;
+            nextProbeMillis = nowMillis + (failback ? failbackIntervalMillis : 0);
+        }
+        if (cause == Cause.NONE || (failback && nowMillis < cooldownUntilMillis)) {
+            probe = null;
+            return null;
+        }
+        if (probe == null && nowMillis >= nextProbeMillis) {
+            Endpoint sticky = resumable && cause == Cause.SILENT ? current : null;
+            probe = prober.findReadyRelay(listCandidates(), sticky, failedProbeCount);
+        }
+        if (probe == null || !probe.isDone() || (failback && !idle)) {
+            return null;
+        }
+        Optional<Endpoint> target = probe.resultNow();
+        probe = null;
+        nextProbeMillis = nowMillis
+                + (failback
+                        ? failbackIntervalMillis
+                        : Backoff.computeDelay(PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS, failedProbeCount));
+        failedProbeCount++;
+        return target.map(relay -> new Move(relay, cause)).orElse(null);
+    }
+
+    private Cause determineCause(long nowMillis, long silenceMillis, boolean resumable) {
+        if (silenceMillis >= SILENCE_THRESHOLD_MILLIS) {
+            return Cause.SILENT;
+        }
+        long graceMillis = resumable ? RESUMABLE_UNREADY_GRACE_MILLIS : UNREADY_GRACE_MILLIS;
+        if (nowMillis < unreadyUntilMillis && nowMillis - unreadySinceMillis >= graceMillis) {
+            return Cause.NOT_READY;
+        }
+        return current.equals(relays.getFirst()) ? Cause.NONE : Cause.NOT_PREFERRED;
+    }
+
+    private List<Endpoint> listCandidates() {
+        if (cause == Cause.NOT_PREFERRED) {
+            return relays.subList(0, relays.indexOf(current));
+        }
+        List<Endpoint> candidates = new ArrayList<>(relays);
+        candidates.remove(current);
+        if (cause == Cause.SILENT) {
+            // A relay that answers a new connection proves that only the old connection is dead.
+            candidates.add(current);
+        }
+        return candidates;
+    }
+}

@@ -1,0 +1,251 @@
+package dev.slicerelay.office;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.OfficeDatabases;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running office node, which keeps a SQLite or PostgreSQL database equal to its slice.
+ *
+ * {@snippet :
+ * try (Office office = Office.builder()
+ *         .relays("relay1.example:7400,relay2.example:7400")
+ *         .tokenFile(Path.of("office.token"))
+ *         .database("office.db")
+ *         .listener(delivery -> refreshViews(delivery.tables()))
+ *         .start()) {
+ *     office.awaitTermination();
+ * }
+ * }
+ */
+public final class Office implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+    private static final long OPEN_RETRY_SECONDS = 3;
+    private static final long SPOOL_MEMORY_BYTES = 512 * 1024;
+
+    private final List<Endpoint> relays;
+    private final String databaseTarget;
+    private final Path spoolDirectory;
+    private final TokenFile tokenFile;
+    private final @Nullable DeliveryLog deliveryLog;
+    private final List<Consumer<AppliedDelivery>> listeners;
+    private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final Thread thread;
+
+    private volatile @Nullable Throwable failure;
+
+    private Office(Builder builder, TokenFile tokenFile) {
+        this.tokenFile = tokenFile;
+        relays = builder.relays;
+        databaseTarget = builder.database;
+        spoolDirectory = builder.getSpoolDirectory();
+        listeners = new ArrayList<>(builder.listeners);
+        Optional<OfficeDatabase> database = openDatabase();
+        try {
+            deliveryLog = builder.deliveryLog == null ? null : new DeliveryLog(builder.deliveryLog);
+        } catch (ConfigurationException e) {
+            database.ifPresent(OfficeDatabase::close);
+            throw e;
+        }
+        if (deliveryLog != null) {
+            listeners.addFirst(deliveryLog::appendDelivery);
+        }
+        thread = Thread.ofPlatform().name("slicerelay-office").daemon(false).unstarted(() -> runOffice(database));
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /**
+     * Blocks until the office has stopped.
+     *
+     * @throws RejectedException if it stopped because its token is unknown or revoked
+     */
+    public void awaitTermination() throws InterruptedException {
+        thread.join();
+        switch (failure) {
+            case null -> {}
+            case RuntimeException exception -> throw exception;
+            case Throwable other -> throw new IllegalStateException("the office failed: " + other, other);
+        }
+    }
+
+    /** Stops the office and, unless a listener calls it, waits for the transaction or connection attempt in progress. */
+    @Override
+    public void close() {
+        stopSignal.countDown();
+        try {
+            if (!thread.equals(Thread.currentThread())) {
+                thread.join();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void runOffice(Optional<OfficeDatabase> initialDatabase) {
+        try (deliveryLog) {
+            Optional<OfficeDatabase> database = initialDatabase;
+            while (database.isEmpty() && !stopSignal.await(OPEN_RETRY_SECONDS, TimeUnit.SECONDS)) {
+                database = openDatabase();
+            }
+            if (database.isPresent()) {
+                runSession(database.orElseThrow());
+            }
+        } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            failure = e;
+            boolean expected = e instanceof RejectedException || e instanceof ConfigurationException;
+            LOG.atError()
+                    .setCause(expected ? null : e)
+                    .log("Office {} stopped: {}", tokenFile.getToken().officeId(), e.getMessage());
+        }
+    }
+
+    private void runSession(OfficeDatabase database) throws InterruptedException {
+        ExecutorService inspectionExecutor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("slicerelay-office-inspector").daemon().factory());
+        OfficeSession session = new OfficeSession(
+                database,
+                new Spool(spoolDirectory, SPOOL_MEMORY_BYTES),
+                new OfficeSession.Environment(
+                        ConnectionLoop::getMonotonicMillis, InstantSource.system(), inspectionExecutor),
+                new SessionListener());
+        try (database;
+                inspectionExecutor;
+                session) {
+            new ConnectionLoop(relays, tokenFile, session, stopSignal).run();
+        }
+    }
+
+    private Optional<OfficeDatabase> openDatabase() {
+        Token token = tokenFile.getToken();
+        try {
+            return Optional.of(
+                    OfficeDatabases.open(databaseTarget, token.officeId(), Long.toHexString(token.installationId())));
+        } catch (OfficeDatabaseException e) {
+            LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private final class SessionListener implements OfficeSession.Listener {
+        @Override
+        public void onApplied(AppliedDelivery delivery) {
+            for (Consumer<AppliedDelivery> listener : listeners) {
+                try {
+                    listener.accept(delivery);
+                } catch (RuntimeException e) {
+                    LOG.warn(
+                            "A listener failed for horizon {}",
+                            delivery.position().horizon(),
+                            e);
+                }
+            }
+        }
+
+        @Override
+        public boolean storeToken(Token token) {
+            return tokenFile.storeToken(token);
+        }
+    }
+
+    /** The settings of an office. The relays, the token file and the database are required. */
+    public static final class Builder {
+        private final List<Consumer<AppliedDelivery>> listeners = new ArrayList<>();
+        private List<Endpoint> relays = List.of();
+        private String database = "";
+        private @Nullable Path tokenFile;
+        private @Nullable Path deliveryLog;
+        private @Nullable Path spoolDirectory;
+
+        private Builder() {}
+
+        /** Sets the relays, as {@code HOST:PORT} addresses separated by commas, in any order. */
+        public Builder relays(String addresses) {
+            relays = Stream.of(addresses.split(",", -1)).map(Endpoint::parse).toList();
+            return this;
+        }
+
+        /** Sets the file with the office's token. A rotation replaces the file, so its directory should be writable. */
+        public Builder tokenFile(Path file) {
+            tokenFile = file;
+            return this;
+        }
+
+        /** Sets the office database: the path of a SQLite file, or a PostgreSQL URL. */
+        public Builder database(String target) {
+            database = target;
+            return this;
+        }
+
+        /** Sets a file that gets one line for each applied delivery. The default is none. */
+        public Builder deliveryLog(@Nullable Path file) {
+            deliveryLog = file;
+            return this;
+        }
+
+        /** Sets where large deliveries are spooled. The default is the SQLite file's directory, or {@code java.io.tmpdir}. */
+        public Builder spoolDirectory(@Nullable Path directory) {
+            spoolDirectory = directory;
+            return this;
+        }
+
+        /**
+         * Adds a listener, which runs on the office's thread after each durable commit and before its acknowledgement. No
+         * delivery is applied while it runs. An exception from it is logged.
+         */
+        public Builder listener(Consumer<AppliedDelivery> listener) {
+            listeners.add(listener);
+            return this;
+        }
+
+        /**
+         * Starts the office. It retries unreachable relays and an unavailable database in the background.
+         *
+         * @throws ConfigurationException if a setting is wrong, or the database belongs to another office
+         */
+        public Office start() {
+            if (relays.isEmpty() || tokenFile == null || database.isEmpty()) {
+                throw new ConfigurationException("an office requires relays, tokenFile and database");
+            }
+            if (spoolDirectory != null && !Files.isDirectory(spoolDirectory)) {
+                throw new ConfigurationException("spool directory " + spoolDirectory + " does not exist");
+            }
+            Office office = new Office(this, new TokenFile(tokenFile));
+            office.thread.start();
+            return office;
+        }
+
+        private Path getSpoolDirectory() {
+            if (spoolDirectory != null) {
+                return spoolDirectory;
+            }
+            return PostgresUrl.hasScheme(database)
+                    ? Path.of(System.getProperty("java.io.tmpdir"))
+                    : requireNonNull(Path.of(database).toAbsolutePath().getParent());
+        }
+    }
+}

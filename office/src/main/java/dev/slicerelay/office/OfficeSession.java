@@ -1,0 +1,322 @@
+package dev.slicerelay.office;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.protocol.Token;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The office's side of the protocol, across successive connections. It has no socket, thread or clock of its own.
+ *
+ * <p>One thread drives it: {@link #onConnected}, {@link #onMessage} for each message, then {@link #onDisconnected}, with
+ * {@link #runTimers} at any time. If a method throws, the driver closes the link, calls {@link #onDisconnected} and
+ * connects again; the next Hello reports the failure. Heartbeats and the choice of relay are the driver's job.
+ */
+public final class OfficeSession implements AutoCloseable {
+    private static final int TIMER_INTERVAL_MILLIS = 250;
+    private static final int STEP_INTERVAL_MILLIS = 2;
+    private static final long REPORT_INTERVAL_MILLIS = 1_000;
+    private static final long RETRY_INTERVAL_MILLIS = 5_000;
+    private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
+
+    private final OfficeDatabase database;
+    private final Spool spool;
+    private final Environment environment;
+    private final Listener listener;
+
+    private @Nullable RelayLink link;
+    private @Nullable Welcomed welcomed;
+    private @Nullable Transfer transfer;
+    private @Nullable Inspector inspector;
+    private boolean receiving;
+    private boolean retrying;
+    private long nextReportMillis;
+    private long nextRetryMillis;
+    private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
+
+    /** The inspection executor writes it too. */
+    private volatile String error = "";
+
+    /**
+     * The clocks and the executor of a session.
+     *
+     * @param wallClock only stamps {@link AppliedDelivery}
+     * @param inspectionExecutor runs tasks one at a time, in order
+     */
+    public record Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor inspectionExecutor) {}
+
+    /** Receives the session's events, on the thread that drives it. */
+    public interface Listener {
+        void onApplied(AppliedDelivery delivery);
+
+        /** Stores a replacement token, and returns true only if it is durable, since the old token then ends. */
+        boolean storeToken(Token token);
+    }
+
+    private record Welcomed(RelayLink link, Schema schema, ExceptionReporter exceptions) {}
+
+    /** The delivery in the spool. An {@code id} of 0 cannot resume. */
+    private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
+
+    public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
+        this.database = database;
+        this.spool = spool;
+        this.environment = environment;
+        this.listener = listener;
+        nextRetryMillis = environment.monotonicMillis().getAsLong() + RETRY_INTERVAL_MILLIS;
+    }
+
+    /** Sends Hello on a new connection. */
+    public void onConnected(RelayLink newLink, String officeId, byte[] secret) {
+        link = newLink;
+        refreshReport();
+        Schema schema = database.getSchema();
+        newLink.send(new Message.Hello(
+                officeId,
+                secret,
+                report,
+                schema == null ? 0 : SchemaCodec.hashSchema(schema),
+                transfer == null ? 0 : transfer.id(),
+                spool.getChunkCount()));
+    }
+
+    /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
+    public void onMessage(Message message) {
+        if (message instanceof Message.Rejection rejection) {
+            throw new RejectedException(rejection);
+        }
+        try {
+            dispatchMessage(message);
+        } catch (RuntimeException e) {
+            // After the first database failure, such as a lock timeout, a large transfer need not cross the link again.
+            if (!(e instanceof OfficeDatabaseException) || !error.isEmpty()) {
+                discardTransfer();
+            }
+            recordError(e);
+            throw e;
+        }
+    }
+
+    /** Ends the connection's inspection, and keeps the spool only if its transfer can resume. Idempotent. */
+    public void onDisconnected() {
+        link = null;
+        welcomed = null;
+        receiving = false;
+        endInspection();
+        if (transfer != null && transfer.id() == 0) {
+            discardTransfer();
+        }
+    }
+
+    /** Runs the retries and reports that are due, connected or not. Returns the milliseconds until the next call. */
+    public int runTimers() {
+        long nowMillis = getNowMillis();
+        if (retrying ? !receiving || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
+            runRetryStep();
+        }
+        if (welcomed == null) {
+            return retrying ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
+        }
+        if (nowMillis >= nextReportMillis) {
+            sendStatusIfChanged();
+        } else if (welcomed.exceptions().isSending() && !receiving) {
+            welcomed.exceptions().sendChanges(report, nowMillis);
+        }
+        return retrying || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
+    }
+
+    /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
+    public boolean isIdle() {
+        return welcomed != null && !receiving && !hasResumableWork();
+    }
+
+    /** Returns whether a change of relay would lose the progress of a transfer or an inspection. */
+    public boolean hasResumableWork() {
+        return inspector != null || (transfer != null && transfer.id() != 0);
+    }
+
+    /** Releases the spool and the inspection, but not the database. */
+    @Override
+    public void close() {
+        onDisconnected();
+        discardTransfer();
+    }
+
+    private void dispatchMessage(Message message) {
+        switch (message) {
+            case Message.Heartbeat _ -> {}
+            case Message.NewToken newToken -> {
+                if (listener.storeToken(Token.parse(newToken.token()))) {
+                    requireNonNull(link).send(newToken);
+                }
+            }
+            case Message.Welcome welcome when welcomed == null -> acceptWelcome(welcome);
+            case Message.Begin begin -> beginDelivery(begin);
+            case Message.Chunk chunk
+            when receiving
+                    && chunk.table() < requireWelcomed().schema().tables().size() -> spool.addChunk(chunk);
+            case Message.Commit commit when receiving -> commitDelivery(requireNonNull(transfer), commit.to());
+            case Message.RetryParked _ -> {
+                nextRetryMillis = getNowMillis();
+                runRetryStep();
+            }
+            case Message.InventoryRequest request -> submitQuery(request);
+            case Message.EndInspection end -> {
+                if (inspector != null && inspector.getInspectionId() == end.inspectionId()) {
+                    endInspection();
+                }
+            }
+            default ->
+                throw new MalformedDataException(
+                        "the relay sent an unexpected " + message.getClass().getSimpleName());
+        }
+    }
+
+    private void acceptWelcome(Message.Welcome welcome) {
+        Schema schema = welcome.schema() != null ? welcome.schema() : database.getSchema();
+        if (schema == null) {
+            throw new MalformedDataException("the relay sent no schema to an office that has none");
+        }
+        welcomed = new Welcomed(requireNonNull(link), schema, new ExceptionReporter(database, link));
+        sendStatusIfChanged();
+    }
+
+    private void beginDelivery(Message.Begin begin) {
+        Schema schema = requireWelcomed().schema();
+        if (!begin.from().equals(report.position())) {
+            throw new MalformedDataException(
+                    "a delivery starts at " + begin.from() + ", expected " + report.position());
+        }
+        if (begin.firstChunkIndex() == 0) {
+            spool.clear();
+            transfer = new Transfer(
+                    begin.transferId(),
+                    begin.from(),
+                    schema,
+                    environment.wallClock().instant());
+        } else if (transfer == null
+                || begin.firstChunkIndex() != spool.getChunkCount()
+                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime()))) {
+            throw new MalformedDataException(
+                    "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
+        }
+        receiving = true;
+    }
+
+    private void commitDelivery(Transfer completed, Position to) {
+        Position from = completed.from();
+        if (to.epoch() == from.epoch() && to.horizon() < from.horizon()) {
+            throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
+        }
+        database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+        AppliedDelivery delivery = new AppliedDelivery(
+                to,
+                spool.getTableNames(completed.schema()),
+                spool.getRowCount(),
+                spool.getByteCount(),
+                completed.beginTime(),
+                environment.wallClock().instant());
+        discardTransfer();
+        error = "";
+        listener.onApplied(delivery);
+        refreshReport();
+        requireWelcomed().exceptions().sendChanges(report, getNowMillis());
+        requireWelcomed().link().send(new Message.Ack(report));
+    }
+
+    private void discardTransfer() {
+        receiving = false;
+        transfer = null;
+        spool.clear();
+    }
+
+    private void submitQuery(Message.InventoryRequest request) {
+        if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
+            endInspection();
+            Welcomed connection = requireWelcomed();
+            inspector = new Inspector(
+                    request.inspectionId(),
+                    connection.schema(),
+                    database,
+                    environment.inspectionExecutor(),
+                    connection.link());
+        }
+        inspector.submitQuery(request.query(), this::recordError);
+    }
+
+    private void endInspection() {
+        if (inspector != null) {
+            inspector.close();
+            inspector = null;
+        }
+    }
+
+    /** Runs one bounded step of a pass over the exceptions, so that deliveries continue between the steps. */
+    private void runRetryStep() {
+        if (!retrying) {
+            boolean large = ExceptionReporter.countExceptions(report) > ExceptionReporter.PAGE_ENTRY_COUNT;
+            nextRetryMillis = getNowMillis() + (large ? LARGE_RETRY_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
+        }
+        // A step that throws ends the pass.
+        retrying = false;
+        retrying = database.retryExceptions();
+        sendStatusIfChanged();
+    }
+
+    private void sendStatusIfChanged() {
+        OfficeReport previous = report;
+        refreshReport();
+        if (welcomed == null) {
+            return;
+        }
+        if (!report.position().equals(previous.position())) {
+            throw new OfficeDatabaseException("the stored position changed from " + previous.position() + " to "
+                    + report.position() + " without a delivery");
+        }
+        welcomed.exceptions().sendChanges(report, getNowMillis());
+        if (!report.equals(previous)) {
+            welcomed.link().send(new Message.Status(report));
+        }
+    }
+
+    private void refreshReport() {
+        nextReportMillis = getNowMillis() + REPORT_INTERVAL_MILLIS;
+        OfficeReport stored = database.getReport();
+        report = new OfficeReport(
+                stored.position(),
+                stored.rowCount(),
+                stored.parkedCount(),
+                stored.heldCount(),
+                stored.retainedCount(),
+                stored.auditRequested(),
+                ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
+    }
+
+    private void recordError(Throwable failure) {
+        error = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    }
+
+    private Welcomed requireWelcomed() {
+        if (welcomed == null) {
+            throw new MalformedDataException("the relay started a delivery or an inspection before Welcome");
+        }
+        return welcomed;
+    }
+
+    private long getNowMillis() {
+        return environment.monotonicMillis().getAsLong();
+    }
+}

@@ -1,0 +1,102 @@
+package dev.slicerelay.office;
+
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.TlsClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens connections to the first available relay of a list, for sessions and for probes. Thread-safe. */
+final class RelayDialer implements FailoverPolicy.Prober {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayDialer.class);
+
+    /** Short enough to skip a paused relay during a failover. It doubles for a slow link or an overloaded machine. */
+    private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
+
+    private static final int MAX_TIMEOUT_MILLIS = 6_000;
+
+    private final TlsClient tls;
+
+    /** The last logged failure of each relay, so that endless retries do not fill the log. */
+    private final Map<Endpoint, String> loggedFailures = new ConcurrentHashMap<>();
+
+    record RelayConnection(Endpoint relay, FrameSocket socket) {}
+
+    RelayDialer(String fingerprint) {
+        tls = new TlsClient(fingerprint);
+    }
+
+    /** Connects to the first reachable relay of {@code candidates}, or to {@code sticky} if that is then reachable. */
+    Optional<RelayConnection> connect(List<Endpoint> candidates, @Nullable Endpoint sticky, int failedAttemptCount) {
+        return findRelay(candidates, sticky, relay -> openConnection(relay, computeTimeout(failedAttemptCount)));
+    }
+
+    @Override
+    public Future<Optional<Endpoint>> findReadyRelay(
+            List<Endpoint> candidates, @Nullable Endpoint sticky, int failedAttemptCount) {
+        int timeoutMillis = computeTimeout(failedAttemptCount);
+        Function<Endpoint, Optional<RelayConnection>> attempt = relay ->
+                openConnection(relay, timeoutMillis).filter(connection -> probeRelay(connection, timeoutMillis));
+        return CompletableFuture.supplyAsync(
+                () -> findRelay(candidates, sticky, attempt).map(RelayConnection::relay),
+                Thread.ofPlatform().name("slicerelay-office-probe").daemon()::start);
+    }
+
+    /**
+     * The office's own link may recover in the middle of the list. {@code sticky} holds a resumable transfer, so it gets
+     * another attempt once some relay has proved that the link works.
+     */
+    private static Optional<RelayConnection> findRelay(
+            List<Endpoint> candidates,
+            @Nullable Endpoint sticky,
+            Function<Endpoint, Optional<RelayConnection>> attempt) {
+        for (Endpoint relay : candidates) {
+            Optional<RelayConnection> connection = attempt.apply(relay);
+            if (connection.isPresent()) {
+                Optional<RelayConnection> resumed =
+                        sticky == null || sticky.equals(relay) ? Optional.empty() : attempt.apply(sticky);
+                resumed.ifPresent(_ -> connection.orElseThrow().socket().close());
+                return resumed.or(() -> connection);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<RelayConnection> openConnection(Endpoint relay, int timeoutMillis) {
+        try {
+            FrameSocket socket = tls.connect(relay, timeoutMillis);
+            loggedFailures.remove(relay);
+            return Optional.of(new RelayConnection(relay, socket));
+        } catch (IOException e) {
+            String failure = e.getClass().getSimpleName() + ": " + e.getMessage();
+            if (!failure.equals(loggedFailures.put(relay, failure))) {
+                LOG.warn("Cannot connect to relay {}, will retry: {}", relay, failure);
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static boolean probeRelay(RelayConnection connection, int timeoutMillis) {
+        try (FrameSocket socket = connection.socket()) {
+            socket.writeMessage(new Message.Probe());
+            return socket.readMessage(timeoutMillis) instanceof Message.Heartbeat(boolean ready) && ready;
+        } catch (IOException e) {
+            LOG.debug("Relay {} did not answer a probe", connection.relay(), e);
+            return false;
+        }
+    }
+
+    private static int computeTimeout(int failedAttemptCount) {
+        return Backoff.computeDelay(INITIAL_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS, failedAttemptCount);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.slicerelay.office;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.Message.Chunk;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks of one delivery: in memory up to a limit, and in a temporary file beyond it. Not thread-safe. */
+public final class Spool implements Iterable<Chunk> {
+    /** The approximate heap size of a chunk without its payload. */
+    private static final int CHUNK_OVERHEAD_BYTES = 128;
+
+    private final Path directory;
+    private final long memoryLimitBytes;
+    private final List<Chunk> chunks = new ArrayList<>();
+    private final BitSet tables = new BitSet();
+
+    private @Nullable SpoolFile file;
+    private int chunkCount;
+    private long rowCount;
+    private long byteCount;
+
+    /** Creates a spool, which never touches {@code directory} if {@code memoryLimitBytes} is {@link Long#MAX_VALUE}. */
+    public Spool(Path directory, long memoryLimitBytes) {
+        this.directory = directory;
+        this.memoryLimitBytes = memoryLimitBytes;
+    }
+
+    void addChunk(Chunk chunk) {
+        chunks.add(chunk);
+        chunkCount++;
+        rowCount += chunk.rowCount();
+        byteCount += chunk.payload().length;
+        if (chunk.rowCount() > 0) {
+            tables.set(chunk.table());
+        }
+        if (byteCount + (long) chunkCount * CHUNK_OVERHEAD_BYTES > memoryLimitBytes) {
+            if (file == null) {
+                file = new SpoolFile(directory);
+            }
+            chunks.forEach(file::appendChunk);
+            chunks.clear();
+        }
+    }
+
+    int getChunkCount() {
+        return chunkCount;
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    Set<String> getTableNames(Schema schema) {
+        return tables.stream()
+                .mapToObj(table -> schema.getTable(table).getDisplayName())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    @Override
+    public Iterator<Chunk> iterator() {
+        return file == null ? chunks.iterator() : file.iterator();
+    }
+
+    /** Discards the chunks and releases the file. */
+    void clear() {
+        chunks.clear();
+        tables.clear();
+        chunkCount = 0;
+        rowCount = 0;
+        byteCount = 0;
+        SpoolFile discarded = file;
+        file = null;
+        if (discarded != null) {
+            discarded.close();
+        }
+    }
+}

@@ -1,0 +1,288 @@
+package dev.slicerelay.office;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.MessageCodec;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.Token;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OfficeSessionTest {
+    private static final Schema SCHEMA = new Schema(
+            1,
+            List.of(new Table(
+                    1,
+                    "public",
+                    "item",
+                    List.of(new Column(1, "id", ValueKind.INTEGER, 0, "bigint", true)),
+                    List.of(0),
+                    List.of(),
+                    List.of())),
+            List.of());
+    private static final Position FIRST = new Position(7, 10, 0);
+    private static final Message.Chunk INSERTS = new Message.Chunk(0, Operation.INSERT, null, 2, new byte[3]);
+    private static final Message.Chunk DELETES = new Message.Chunk(0, Operation.DELETE, null, 1, new byte[4]);
+    private static final InventoryQuery QUERY =
+            new InventoryQuery(List.of(new InventoryQuery.Scope(0, 0, new int[1], 0)));
+
+    private final FakeOfficeDatabase database = new FakeOfficeDatabase();
+    private final Queue<Runnable> inspectionTasks = new ArrayDeque<>();
+    private final Recorder recorder = new Recorder();
+    private long nowMillis;
+    private final OfficeSession session = new OfficeSession(
+            database,
+            new Spool(Path.of("unused"), Long.MAX_VALUE),
+            new OfficeSession.Environment(() -> nowMillis, () -> Instant.ofEpochMilli(nowMillis), inspectionTasks::add),
+            recorder);
+
+    @Test
+    void resumesTransferAfterReconnect() {
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 0, 3), INSERTS);
+        assertThat(reconnectSession())
+                .returns(5L, Message.Hello::transferId)
+                .returns(1, Message.Hello::spooledChunkCount);
+        assertThat(database.appliedChunks).isEmpty();
+        nowMillis = 20;
+        receiveMessages(new Message.Begin(Position.NONE, 5, 1, 3), DELETES, new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).containsExactly(INSERTS, DELETES);
+        assertThat(recorder.sent).endsWith(new Message.Ack(database.getReport()));
+        assertThat(recorder.deliveries)
+                .containsExactly(
+                        new AppliedDelivery(FIRST, Set.of("item"), 3, 7, Instant.EPOCH, Instant.ofEpochMilli(20)));
+        assertThat(session.isIdle()).isTrue();
+    }
+
+    @Test
+    void discardsSpoolWhenRelayRestartsTransfer() {
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 0, 3), INSERTS);
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 6, 0, 1), DELETES, new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).containsExactly(DELETES);
+    }
+
+    static List<List<Message>> listInvalidSequences() {
+        return List.of(
+                List.of(INSERTS),
+                List.of(new Message.Commit(FIRST)),
+                List.of(new Message.Welcome(SCHEMA)),
+                List.of(new Message.Begin(Position.NONE, 0, 0, 0)),
+                List.of(new Message.Begin(FIRST, 5, 1, 0)),
+                List.of(new Message.Begin(FIRST, 5, 0, 0), INSERTS, new Message.Begin(FIRST, 6, 1, 0)),
+                List.of(new Message.Begin(FIRST, 0, 0, 0), INSERTS, new Message.Commit(new Position(7, 9, 0))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidSequences")
+    void rejectsInvalidSequence(List<Message> messages) {
+        database.position = FIRST;
+        reconnectSession();
+        assertThatThrownBy(() -> messages.forEach(session::onMessage)).isInstanceOf(MalformedDataException.class);
+        assertThat(database.appliedChunks).isEmpty();
+        assertThat(reconnectSession().transferId()).isZero();
+    }
+
+    @Test
+    void reportsFailedApplyUntilDeliverySucceeds() {
+        reconnectSession();
+        database.failure = new OfficeDatabaseException("disk full");
+        receiveMessages(new Message.Begin(Position.NONE, 5, 0, 2), INSERTS);
+        assertThatThrownBy(() -> receiveMessages(new Message.Commit(FIRST))).isSameAs(database.failure);
+        assertThat(recorder.takeMessages(Message.Ack.class)).isEmpty();
+        database.failure = null;
+        assertThat(reconnectSession().report().error()).isEqualTo("disk full");
+        receiveMessages(new Message.Begin(Position.NONE, 5, 1, 2), new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).containsExactly(INSERTS);
+        assertThat(recorder.sent).endsWith(new Message.Ack(database.getReport()));
+    }
+
+    @Test
+    void sendsSmallExceptionListBeforeAckWithinFrameLimit() {
+        reconnectSession();
+        recorder.sent.clear();
+        database.setExceptions(ExceptionReporter.PAGE_ENTRY_COUNT, "x".repeat(2_000_000));
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        assertThat(recorder.sent.getLast()).isInstanceOf(Message.Ack.class);
+        List<Message.ExceptionPage> pages = recorder.takeMessages(Message.ExceptionPage.class);
+        assertCompleteList(pages, ExceptionReporter.PAGE_ENTRY_COUNT);
+        assertThat(pages)
+                .allMatch(page -> MessageCodec.encodeMessage(page).length <= MessageCodec.MAX_OFFICE_FRAME_BYTES);
+    }
+
+    @Test
+    void throttlesLargeExceptionListWithoutDelayingAck() {
+        reconnectSession();
+        recorder.sent.clear();
+        database.setExceptions(100_000, "refused");
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        assertThat(recorder.sent).hasExactlyElementsOfTypes(Message.ExceptionPage.class, Message.Ack.class);
+        advanceClock(1_000);
+        assertCompleteList(recorder.takeMessages(Message.ExceptionPage.class), 100_000);
+        database.setExceptions(99_999, "refused");
+        advanceClock(3_000);
+        assertThat(recorder.takeMessages(Message.ExceptionPage.class)).isEmpty();
+        advanceClock(60_000);
+        assertCompleteList(recorder.takeMessages(Message.ExceptionPage.class), 99_999);
+    }
+
+    @Test
+    void retriesExceptionsWhileDisconnected() {
+        database.setExceptions(10_000, "refused");
+        for (int period = 0; period < 10; period++) {
+            database.retryCount = 0;
+            advanceClock(30_000);
+            assertThat(database.retryCount).isPositive();
+        }
+    }
+
+    @Test
+    void completesRetryPassOnRequestAndReportsResult() {
+        database.setExceptions(2, "refused");
+        reconnectSession();
+        database.setExceptions(0, "");
+        database.remainingRetryStepCount = 3;
+        receiveMessages(new Message.RetryParked());
+        advanceClock(100);
+        assertThat(database.retryCount).isEqualTo(4);
+        assertThat(recorder.sent)
+                .endsWith(new Message.ExceptionPage(true, true, List.of()), new Message.Status(database.getReport()));
+    }
+
+    @Test
+    void opensSnapshotAtOnceAndAppliesDeliveriesDuringInspection() {
+        reconnectSession();
+        receiveMessages(new Message.InventoryRequest(1, QUERY));
+        assertThat(database.openInspectionCount).isOne();
+        receiveMessages(
+                new Message.InventoryRequest(2, QUERY),
+                new Message.Begin(Position.NONE, 0, 0, 0),
+                new Message.Commit(FIRST));
+        assertThat(recorder.takeMessages(Message.Ack.class)).hasSize(1);
+        assertThat(session.isIdle()).isFalse();
+        runInspectionTasks();
+        assertThat(recorder.takeMessages(Message.InventoryPage.class))
+                .map(Message.InventoryPage::inspectionId)
+                .containsExactly(2L);
+        receiveMessages(new Message.EndInspection(2));
+        runInspectionTasks();
+        assertThat(database.openInspectionCount).isZero();
+    }
+
+    @Test
+    void closesLinkAndReportsFailedInspection() {
+        reconnectSession();
+        database.failure = new OfficeDatabaseException("I/O error");
+        receiveMessages(new Message.InventoryRequest(1, QUERY));
+        runInspectionTasks();
+        assertThat(recorder.closed).isTrue();
+        assertThat(reconnectSession().report().error()).isEqualTo("I/O error");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void confirmsTokenOnlyIfStored(boolean stored) {
+        reconnectSession();
+        recorder.tokenWritable = stored;
+        receiveMessages(new Message.NewToken(new Token("1", 1, "a".repeat(64), "b".repeat(64)).formatLine()));
+        assertThat(recorder.takeMessages(Message.NewToken.class)).hasSize(stored ? 1 : 0);
+    }
+
+    private Message.Hello reconnectSession() {
+        session.onDisconnected();
+        recorder.sent.clear();
+        session.onConnected(recorder, "1", new byte[Token.SECRET_BYTES]);
+        receiveMessages(new Message.Heartbeat(true), new Message.Welcome(SCHEMA));
+        return (Message.Hello) recorder.sent.getFirst();
+    }
+
+    private void receiveMessages(Message... messages) {
+        List.of(messages).forEach(session::onMessage);
+    }
+
+    private void advanceClock(long millis) {
+        for (long deadlineMillis = nowMillis + millis; nowMillis < deadlineMillis; ) {
+            nowMillis += session.runTimers();
+        }
+    }
+
+    private void runInspectionTasks() {
+        inspectionTasks.forEach(Runnable::run);
+        inspectionTasks.clear();
+    }
+
+    private static void assertCompleteList(List<Message.ExceptionPage> pages, int entryCount) {
+        assertThat(pages).filteredOn(Message.ExceptionPage::first).containsExactly(pages.getFirst());
+        assertThat(pages).filteredOn(Message.ExceptionPage::last).containsExactly(pages.getLast());
+        assertThat(pages.stream()
+                        .flatMap(page -> page.entries().stream())
+                        .map(entry -> entry.key().getFirst())
+                        .toList())
+                .isEqualTo(IntStream.range(0, entryCount)
+                        .mapToObj(Integer::toString)
+                        .toList());
+    }
+
+    private static final class Recorder implements RelayLink, OfficeSession.Listener {
+        final List<Message> sent = new ArrayList<>();
+        final List<AppliedDelivery> deliveries = new ArrayList<>();
+        boolean tokenWritable;
+        boolean closed;
+
+        <T> List<T> takeMessages(Class<T> type) {
+            List<T> messages =
+                    sent.stream().filter(type::isInstance).map(type::cast).toList();
+            sent.clear();
+            return messages;
+        }
+
+        @Override
+        public void send(Message message) {
+            sent.add(message);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public void awaitWritable() {}
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        @Override
+        public void onApplied(AppliedDelivery delivery) {
+            deliveries.add(delivery);
+        }
+
+        @Override
+        public boolean storeToken(Token token) {
+            return tokenWritable;
+        }
+    }
+}
