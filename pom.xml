@@ -20,6 +20,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- -Werror stops at the first file with a warning. -Dwarnings.option=-g lists them all. -->
+    <warnings.option>-Werror</warnings.option>
   </properties>
 
   <dependencyManagement>
@@ -207,12 +209,12 @@
             <configuration>
               <showWarnings>true</showWarnings>
               <compilerArgs>
-                <arg>-Werror</arg>
+                <arg>${warnings.option}</arg>
                 <arg>-Xlint:all,-processing,-serial,-classfile,-try,-path</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Records carry byte arrays on the data path, where a defensive copy is too expensive. -->
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.slicerelay -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ArgGroup,org.junit.jupiter.api.io.TempDir -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</arg>
+                <!-- Records carry byte arrays on the data path, where a defensive copy is too expensive, and map keys wrap whole arrays. -->
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.slicerelay -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ArgGroup,org.junit.jupiter.api.io.TempDir -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ByteBufferBackingArray:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

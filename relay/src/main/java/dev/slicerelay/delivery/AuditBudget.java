@@ -1,0 +1,42 @@
+package dev.slicerelay.delivery;
+
+import java.util.function.LongSupplier;
+
+/** Spaces out the background audits of all offices, so that they take a small share of one core. Thread-safe. */
+final class AuditBudget {
+    private static final long SCAN_NANOS_PER_STORED_ROW = 2;
+    private static final long HASH_NANOS_PER_OFFICE_ROW = 200;
+    private static final int ROUTINE_DUTY_DIVISOR = 30;
+    private static final int REQUESTED_DUTY_DIVISOR = 5;
+
+    private final LongSupplier nanoClock;
+    private long storedRowCount;
+    private long nextRoutineNanos;
+    private long nextRequestedNanos;
+
+    AuditBudget(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        nextRoutineNanos = nanoClock.getAsLong();
+        nextRequestedNanos = nextRoutineNanos;
+    }
+
+    synchronized void setStoredRowCount(long rowCount) {
+        storedRowCount = rowCount;
+    }
+
+    /** Returns whether an audit may start now. Audits that offices request have a budget of their own. */
+    synchronized boolean tryReserve(boolean requested, long officeRowCount) {
+        long now = nanoClock.getAsLong();
+        if (now - (requested ? nextRequestedNanos : nextRoutineNanos) < 0) {
+            return false;
+        }
+        long cost = storedRowCount * SCAN_NANOS_PER_STORED_ROW
+                + Math.clamp(officeRowCount, 0, storedRowCount) * HASH_NANOS_PER_OFFICE_ROW;
+        if (requested) {
+            nextRequestedNanos = now + cost * REQUESTED_DUTY_DIVISOR;
+        } else {
+            nextRoutineNanos = now + cost * ROUTINE_DUTY_DIVISOR;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.ledger.Comparison;
+import dev.slicerelay.ledger.DifferenceReport;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares what a current office really holds with its slice, while deliveries continue, and requests a repair if they
+ * differ. The link's thread owns all state.
+ */
+final class Auditor {
+    private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+
+    /** An office reads about a million rows a second, so routine audits take about 0.1% of its time. */
+    private static final long ROUTINE_INTERVAL_NANOS_PER_ROW = 1_000_000;
+
+    /** How much more often an office is audited when it reports writes by another program. */
+    private static final int REQUESTED_FREQUENCY_FACTOR = 30;
+
+    private final SessionContext context;
+    private final Ledger ledger;
+    private final Runnable requestRepair;
+    private final List<Request> queuedRequests = new ArrayList<>();
+    private final List<Request> activeRequests = new ArrayList<>();
+    private @Nullable Audit audit;
+    private @Nullable AuditResult unrepairedResult;
+    private CompletableFuture<?> runningTask = CompletableFuture.completedFuture(null);
+    private long lastAuditNanos;
+    private long repairedRowCount;
+
+    private record Request(boolean repair, CompletableFuture<AuditResult> result) {}
+
+    private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {}
+
+    Auditor(SessionContext context, Ledger ledger, Runnable requestRepair) {
+        this.context = context;
+        this.ledger = ledger;
+        this.requestRepair = requestRepair;
+        lastAuditNanos = context.runtime().getNanos();
+    }
+
+    long getRepairedRowCount() {
+        return repairedRowCount;
+    }
+
+    long getStalledNanos() {
+        return audit == null ? 0 : context.runtime().getNanos() - lastAuditNanos;
+    }
+
+    /** Queues an operator's audit. With {@code repair}, {@code result} completes once the office has applied the repair. */
+    void requestAudit(boolean repair, CompletableFuture<AuditResult> result) {
+        queuedRequests.add(new Request(repair, result));
+    }
+
+    /** Starts an audit if one is due. No delivery may be in flight, so that the office is at {@code horizon}. */
+    void startIfDue(long horizon, int slot) {
+        if (audit != null || (queuedRequests.isEmpty() && !reserveBackgroundAudit())) {
+            return;
+        }
+        SliceView view = ledger.findView(horizon, slot);
+        if (view != null) {
+            DifferenceReport report = new DifferenceReport(view);
+            audit = new Audit(
+                    view,
+                    new Comparison(view, report),
+                    report,
+                    new Inspection(context.link(), context.runtime().createId()));
+            activeRequests.addAll(queuedRequests);
+            queuedRequests.clear();
+            continueAudit(audit);
+        }
+    }
+
+    void onInventoryPage(Message.InventoryPage page) {
+        Audit current = audit;
+        byte[] answer = current == null ? null : current.inspection().addPage(page);
+        if (current != null && answer != null) {
+            runningTask = CompletableFuture.runAsync(
+                    () -> current.comparison().processAnswer(answer),
+                    context.runtime().auditExecutor());
+            context.continueOnLink(runningTask, _ -> {
+                if (current.equals(audit)) {
+                    continueAudit(current);
+                }
+            });
+        }
+    }
+
+    /** Abandons the audit in progress, because a reconciliation takes over the office's one inspection. */
+    void cancelAudit() {
+        Audit current = audit;
+        if (current != null) {
+            audit = null;
+            runningTask = runningTask.whenComplete((_, _) -> current.view().close());
+            queuedRequests.addAll(activeRequests);
+            activeRequests.clear();
+        }
+    }
+
+    void onReconciled() {
+        lastAuditNanos = context.runtime().getNanos();
+        if (unrepairedResult != null) {
+            repairedRowCount += unrepairedResult.differences().getDifferenceCount();
+            completeRequests(unrepairedResult);
+            unrepairedResult = null;
+        }
+    }
+
+    void stop() {
+        cancelAudit();
+        queuedRequests.addAll(activeRequests);
+        queuedRequests.forEach(request -> request.result()
+                .completeExceptionally(new IllegalStateException("office " + context.officeId() + " disconnected")));
+    }
+
+    private boolean reserveBackgroundAudit() {
+        OfficeReport report = context.getReport();
+        long interval = Math.max(
+                context.options().auditInterval().toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
+        long elapsed = context.runtime().getNanos() - lastAuditNanos;
+        return elapsed >= (report.auditRequested() ? interval / REQUESTED_FREQUENCY_FACTOR : interval)
+                && context.hub().getAuditBudget().tryReserve(report.auditRequested(), report.rowCount());
+    }
+
+    private void continueAudit(Audit current) {
+        lastAuditNanos = context.runtime().getNanos();
+        if (!current.comparison().isComplete()) {
+            current.inspection().sendQuery(current.comparison().getQuery());
+            return;
+        }
+        audit = null;
+        current.view().close();
+        current.inspection().sendEnd();
+        DifferenceReport report = current.report();
+        AuditResult result = new AuditResult(current.comparison().getRemoteRowCount(), report);
+        if (report.getDifferenceCount() > 0
+                && (activeRequests.isEmpty() || activeRequests.stream().anyMatch(Request::repair))) {
+            LOG.warn(
+                    "Office {} differs from its slice in {} rows of tables {}; repairing",
+                    context.officeId(),
+                    report.getDifferenceCount(),
+                    report.getSamples().stream()
+                            .map(DifferenceReport.Sample::table)
+                            .distinct()
+                            .toList());
+            unrepairedResult = result;
+            requestRepair.run();
+        } else {
+            completeRequests(result);
+        }
+    }
+
+    private void completeRequests(AuditResult result) {
+        activeRequests.forEach(request -> request.result().complete(result));
+        activeRequests.clear();
+    }
+}

@@ -1,0 +1,96 @@
+package dev.slicerelay.delivery;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns row groups into chunks. Thread-safe. Large groups are cached by content, so the rows of a list that enters many
+ * offices are read, encoded and compressed once.
+ */
+final class ChunkEncoder {
+    private static final long CACHE_BYTES = 192L << 20;
+
+    private final Ledger ledger;
+    private final int chunkBytes;
+    private final int minCachedRowCount;
+    private final Cache<CacheKey, Chunk> cache;
+
+    private record CacheKey(RowGroup group, int firstRow) {}
+
+    ChunkEncoder(Ledger ledger, DeliveryOptions options, LongSupplier nanoClock) {
+        this.ledger = ledger;
+        chunkBytes = options.chunkBytes();
+        minCachedRowCount = options.inlineEntryCount() / 16;
+        cache = Caffeine.newBuilder()
+                .maximumWeight(CACHE_BYTES)
+                .<CacheKey, Chunk>weigher((key, chunk) -> key.group().data().capacity() + chunk.payload().length)
+                .expireAfterAccess(Duration.ofSeconds(15))
+                .ticker(nanoClock::getAsLong)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Encodes as many rows from {@code firstRow} on as fit in one chunk. */
+    Chunk encodeGroup(RowGroup group, int firstRow) {
+        if (group.rowCount() < minCachedRowCount) {
+            return encodeEntries(group, readEntries(group, firstRow));
+        }
+        return cache.get(new CacheKey(group, firstRow), _ -> encodeEntries(group, readEntries(group, firstRow)));
+    }
+
+    List<RowGroup.Entry> readEntries(RowGroup group, int firstRow) {
+        return group.readEntries(ledger.getSchema(), ledger.getImages(), firstRow, chunkBytes);
+    }
+
+    Chunk encodeEntries(RowGroup group, List<RowGroup.Entry> entries) {
+        List<byte[]> images = new ArrayList<>(entries.size());
+        entries.forEach(entry -> images.add(entry.image()));
+        BitSet changedColumns =
+                group.operation() == Operation.UPDATE ? findChangedColumns(group.table(), entries) : null;
+        return ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), changedColumns, images);
+    }
+
+    private @Nullable BitSet findChangedColumns(int table, List<RowGroup.Entry> entries) {
+        List<Column> columns = ledger.getSchema().getTable(table).columns();
+        RowReader oldRow = new RowReader(columns);
+        RowReader newRow = new RowReader(columns);
+        BitSet changed = new BitSet();
+        for (RowGroup.Entry entry : entries) {
+            if (entry.oldImage() == null) {
+                return null;
+            }
+            oldRow.wrap(entry.oldImage());
+            newRow.wrap(entry.image());
+            for (int column = changed.nextClearBit(0);
+                    column < columns.size();
+                    column = changed.nextClearBit(column + 1)) {
+                changed.set(column, !hasEqualValue(oldRow, newRow, column));
+            }
+        }
+        return changed;
+    }
+
+    private static boolean hasEqualValue(Row left, Row right, int column) {
+        if (left.isNull(column) || right.isNull(column)) {
+            return left.isNull(column) == right.isNull(column);
+        }
+        return left.isLong(column)
+                ? left.getLong(column) == right.getLong(column)
+                : Arrays.equals(left.getBytes(column), right.getBytes(column));
+    }
+}

@@ -1,0 +1,33 @@
+package dev.slicerelay.delivery;
+
+import java.time.Duration;
+
+/**
+ * The timing and size limits of sessions.
+ *
+ * @param deliveryInterval the least time between two deliveries to an office, which bounds its commit rate
+ * @param positionInterval how often an office that no change concerns commits its position, so that any relay can continue
+ *     from its recent batches
+ * @param silenceTimeout how long an office may send nothing
+ * @param auditInterval the least time between two routine audits of an office
+ * @param inlineEntryCount the largest delivery that is planned on the link's own thread
+ * @param chunkBytes the uncompressed size at which a chunk ends
+ * @param turnBytes what a transfer may encode before the next office has its turn
+ */
+public record DeliveryOptions(
+        Duration deliveryInterval,
+        Duration positionInterval,
+        Duration silenceTimeout,
+        Duration auditInterval,
+        int inlineEntryCount,
+        int chunkBytes,
+        int turnBytes) {
+    public static final DeliveryOptions DEFAULT = new DeliveryOptions(
+            Duration.ofMillis(100),
+            Duration.ofSeconds(5),
+            Duration.ofSeconds(20),
+            Duration.ofSeconds(30),
+            4096,
+            256 << 10,
+            128 << 10);
+}

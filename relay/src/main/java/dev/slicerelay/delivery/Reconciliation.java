@@ -1,0 +1,62 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.ledger.Comparison;
+import dev.slicerelay.ledger.Plan;
+import dev.slicerelay.ledger.PlanBuilder;
+import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.InventoryQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a delivery from what an office really holds. One thread uses it at a time, and it outlives a broken connection.
+ * It opens its view only with the first answer, so an office that waits for its turn pins nothing.
+ */
+final class Reconciliation implements AutoCloseable {
+    private final Generation generation;
+    private final String officeId;
+    private final Position from;
+    private final PlanBuilder builder;
+    private @Nullable SliceView view;
+    private @Nullable Comparison comparison;
+
+    Reconciliation(Generation generation, String officeId, Position from) {
+        this.generation = generation;
+        this.officeId = officeId;
+        this.from = from;
+        builder = generation.ledger().createPlanBuilder();
+    }
+
+    Generation getGeneration() {
+        return generation;
+    }
+
+    Position getFrom() {
+        return from;
+    }
+
+    InventoryQuery getQuery() {
+        return comparison == null
+                ? Comparison.createFirstQuery(generation.ledger().getSchema())
+                : comparison.getQuery();
+    }
+
+    /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
+    @Nullable
+    Plan processAnswer(byte[] answer) {
+        if (view == null || comparison == null) {
+            view = generation.ledger().openView(officeId);
+            comparison = new Comparison(view, builder);
+        }
+        comparison.processAnswer(answer);
+        return comparison.isComplete() ? builder.buildPlan(view) : null;
+    }
+
+    @Override
+    public void close() {
+        builder.close();
+        if (view != null) {
+            view.close();
+        }
+    }
+}

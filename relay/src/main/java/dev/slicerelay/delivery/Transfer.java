@@ -1,0 +1,163 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.ledger.Plan;
+import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Message.Chunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * One delivery being sent: a cursor over a plan. One thread uses it at a time, and it outlives a broken connection.
+ *
+ * <p>After a reconnect the plan is stale. Its remaining rows go through a {@link ResumeFilter}, and a catch-up from its target
+ * is appended, so the delivery always ends at a horizon that is no older than the connection.
+ */
+final class Transfer implements AutoCloseable {
+    private final Generation generation;
+    private final String officeId;
+    private final Position from;
+    private final long id;
+    private final SessionStatus.Phase phase;
+    private final List<Plan> plans = new ArrayList<>();
+    private final ResumeFilter filter;
+    /** The cursor before each chunk, and the current cursor last. */
+    private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
+
+    private long requiredHorizon;
+
+    private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
+
+    /** Takes ownership of {@code plan}. An {@code id} of 0 marks a transfer that is too small to be worth resuming. */
+    Transfer(Generation generation, String officeId, Position from, long id, SessionStatus.Phase phase, Plan plan) {
+        this.generation = generation;
+        this.officeId = officeId;
+        this.from = from;
+        this.id = id;
+        this.phase = phase;
+        filter = new ResumeFilter(generation.ledger(), officeId);
+        plans.add(plan);
+    }
+
+    Generation getGeneration() {
+        return generation;
+    }
+
+    Position getFrom() {
+        return from;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    SessionStatus.Phase getPhase() {
+        return phase;
+    }
+
+    Position getTarget() {
+        return plans.getLast().getTarget();
+    }
+
+    int getSlot() {
+        return plans.getLast().getSlot();
+    }
+
+    long getSentRowCount() {
+        return cursors.getLast().sentRowCount();
+    }
+
+    long getSentByteCount() {
+        return cursors.getLast().sentByteCount();
+    }
+
+    /** Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}. */
+    Message.Begin beginAt(int spooledChunkCount, long connectionHorizon) {
+        int chunkIndex = spooledChunkCount < cursors.size() ? spooledChunkCount : 0;
+        cursors.subList(chunkIndex + 1, cursors.size()).clear();
+        // The filter is about to drop rows that a catch-up planned earlier would not send again.
+        while (plans.size() > cursors.getLast().plan() + 1) {
+            plans.removeLast().close();
+        }
+        filter.rewindTo(chunkIndex);
+        requiredHorizon = connectionHorizon;
+        return new Message.Begin(
+                from,
+                id,
+                chunkIndex,
+                plans.stream().mapToLong(Plan::getRowCount).sum());
+    }
+
+    /** Returns whether only the commit remains. */
+    boolean isComplete() {
+        return isPlanSent() && !isStale();
+    }
+
+    /** Returns whether {@link #appendCatchUp} must come next. */
+    boolean needsCatchUp() {
+        return isPlanSent() && isStale();
+    }
+
+    /** Appends the changes since the last plan, or returns false if the ledger cannot give them. */
+    boolean appendCatchUp() {
+        Plan plan = generation.ledger().planCatchUp(officeId, getTarget().horizon(), true);
+        if (plan == null) {
+            return false;
+        }
+        plans.add(plan);
+        Cursor cursor = cursors.removeLast();
+        cursors.add(new Cursor(plans.size() - 1, 0, 0, cursor.sentRowCount(), cursor.sentByteCount()));
+        return true;
+    }
+
+    /** Encodes chunks until they reach {@code maxBytes} or the plan ends. */
+    List<Chunk> encodeChunks(int maxBytes) {
+        List<Chunk> chunks = new ArrayList<>();
+        long endByteCount = getSentByteCount() + maxBytes;
+        while (!isPlanSent() && getSentByteCount() < endByteCount) {
+            chunks.add(encodeNextChunk());
+        }
+        return chunks;
+    }
+
+    @Override
+    public void close() {
+        plans.forEach(Plan::close);
+    }
+
+    private Chunk encodeNextChunk() {
+        Cursor cursor = cursors.getLast();
+        RowGroup group = plans.getLast().readGroup(cursor.group());
+        ChunkEncoder encoder = generation.encoder();
+        Chunk chunk;
+        int rowCount;
+        if (isStale() || filter.hasDroppedInserts()) {
+            List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
+            OptionalLong staleHorizon = isStale() ? OptionalLong.of(getTarget().horizon()) : OptionalLong.empty();
+            chunk = encoder.encodeEntries(
+                    group, filter.filterEntries(group, entries, cursors.size() - 1, staleHorizon));
+            rowCount = entries.size();
+        } else {
+            chunk = encoder.encodeGroup(group, cursor.row());
+            rowCount = chunk.rowCount();
+        }
+        boolean groupSent = cursor.row() + rowCount == group.rowCount();
+        cursors.add(new Cursor(
+                cursor.plan(),
+                cursor.group() + (groupSent ? 1 : 0),
+                groupSent ? 0 : cursor.row() + rowCount,
+                cursor.sentRowCount() + rowCount,
+                cursor.sentByteCount() + chunk.payload().length));
+        return chunk;
+    }
+
+    private boolean isPlanSent() {
+        return cursors.getLast().group() == plans.getLast().getGroupCount();
+    }
+
+    private boolean isStale() {
+        return getTarget().horizon() < requiredHorizon;
+    }
+}

@@ -1,0 +1,45 @@
+package dev.slicerelay.ledger;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** Byte ranges in a file, each followed by its CRC-32C. */
+final class ChecksummedBlocks {
+    static final int CHECKSUM_BYTES = Integer.BYTES;
+
+    private ChecksummedBlocks() {}
+
+    /** Appends the first {@code length} bytes of {@code data} and returns their file offset. */
+    static long appendBlock(FileChannel file, byte[] data, int length) throws IOException {
+        long offset = file.size();
+        ByteBuffer block = ByteBuffer.allocate(length + CHECKSUM_BYTES)
+                .put(data, 0, length)
+                .putInt(computeChecksum(data, length));
+        Channels.newOutputStream(file.position(offset)).write(block.array());
+        return offset;
+    }
+
+    static byte[] readBlock(FileChannel file, long offset, int length) throws IOException {
+        if (offset < 0) {
+            throw new EOFException("file of " + file.size() + " bytes is truncated");
+        }
+        byte[] block = new byte[length + CHECKSUM_BYTES];
+        new DataInputStream(Channels.newInputStream(file.position(offset))).readFully(block);
+        if (ByteBuffer.wrap(block).getInt(length) != computeChecksum(block, length)) {
+            throw new IOException("checksum mismatch in " + length + " bytes at offset " + offset);
+        }
+        return Arrays.copyOf(block, length);
+    }
+
+    private static int computeChecksum(byte[] data, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(data, 0, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Lists an office's slice at an earlier horizon: the current slice with the catch-up from that horizon undone. */
+public final class Holdings implements DifferenceSink {
+    private final Int2ObjectOpenHashMap<RoaringBitmap> notHeld = new Int2ObjectOpenHashMap<>();
+    private final KeyConsumer consumer;
+
+    /** Receives a held row. Its key is read only on demand. */
+    @FunctionalInterface
+    public interface KeyConsumer {
+        void accept(int table, Supplier<byte[]> key);
+    }
+
+    private Holdings(KeyConsumer consumer) {
+        this.consumer = consumer;
+    }
+
+    /** Visits the slice at {@code horizon}, or returns false if the ledger does not reach back that far. */
+    public static boolean scanKeys(Ledger ledger, String officeId, long horizon, KeyConsumer consumer) {
+        Holdings holdings = new Holdings(consumer);
+        try (SliceView view = ledger.openView(officeId)) {
+            if (horizon < view.getPosition().horizon() && !ledger.writeCatchUp(view, horizon, false, holdings)) {
+                return false;
+            }
+            for (int table = 0; table < view.getSchema().tables().size(); table++) {
+                holdings.scanTable(view, table);
+            }
+            return true;
+        }
+    }
+
+    @Override
+    public void insertRow(int table, int row, long address) {
+        getNotHeld(table).add(row);
+    }
+
+    @Override
+    public void updateRow(int table, int row, long oldAddress, long newAddress) {}
+
+    @Override
+    public void deleteKey(int table, byte[] key) {
+        consumer.accept(table, () -> key);
+    }
+
+    private void scanTable(SliceView view, int table) {
+        Table definition = view.getSchema().getTable(table);
+        RowReader reader = new RowReader(definition.columns());
+        RoaringBitmap excluded = getNotHeld(table);
+        view.scanRows(table, -1, (row, address) -> {
+            if (!excluded.contains(row)) {
+                consumer.accept(
+                        table,
+                        () -> RowWriter.encodeKey(
+                                definition, reader.wrap(view.getImages().readImage(address))));
+            }
+        });
+    }
+
+    private RoaringBitmap getNotHeld(int table) {
+        return notHeld.computeIfAbsent(table, _ -> new RoaringBitmap());
+    }
+}

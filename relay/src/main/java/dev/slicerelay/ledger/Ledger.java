@@ -1,0 +1,186 @@
+package dev.slicerelay.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.store.RowImages;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each office holds, and the difference to send it.
+ *
+ * <p>An office holds its slice at the position that it reports, so the ledger has no state for any office. It answers for a
+ * recent position from the {@link BatchWindow}, for an older one from the {@link MembershipLog}, and for any other through a
+ * {@link Comparison}.
+ *
+ * <p>The capture thread calls {@link #appendBatch}, {@link #releaseHorizons} and {@link #flushLog}. It holds the store's
+ * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
+ */
+public final class Ledger {
+    private final Slices slices;
+    private final Schema schema;
+    private final Lock readLock;
+    private final Path directory;
+    private final LedgerOptions options;
+    private final BatchWindow window;
+    private final MembershipLog log;
+
+    /** Receives the oldest horizons at which the key graph and the row images are still needed. */
+    @FunctionalInterface
+    public interface Releaser {
+        void releaseHorizons(long graphHorizon, long imageHorizon);
+    }
+
+    /** Opens the ledger of a store that is at {@code position}, with the log that {@code directory} holds for it. */
+    public Ledger(Slices slices, long storeId, Position position, Lock readLock, Path directory, LedgerOptions options)
+            throws IOException {
+        this.slices = slices;
+        this.readLock = readLock;
+        this.directory = directory;
+        this.options = options;
+        schema = slices.getDefinition().getOfficeSchema();
+        window = new BatchWindow(
+                new Batch(
+                        position,
+                        new EmptyChangeSet(),
+                        slices,
+                        options.nanoClock().getAsLong()),
+                options.windowRetention());
+        log = new MembershipLog(directory, storeId, position, options);
+    }
+
+    /** Adds a committed batch. {@code onPublished} runs as soon as live deliveries can read it. */
+    public void appendBatch(Position position, ChangeSet changes, Runnable onPublished) {
+        window.appendBatch(
+                new Batch(position, changes, slices, options.nanoClock().getAsLong()));
+        onPublished.run();
+        MembershipRecorder.recordBatch(log, slices, position, changes);
+    }
+
+    public void releaseHorizons(Releaser releaser) {
+        BatchWindow.Bounds bounds = window.evictBatches(options.nanoClock().getAsLong());
+        releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
+    }
+
+    /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
+    public CompletableFuture<Void> flushLog() {
+        return log.flushSegment();
+    }
+
+    public Position getHead() {
+        return window.getHead().getPosition();
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    public RowImages getImages() {
+        return slices.getImages();
+    }
+
+    /** Returns the age of the first horizon after {@code position}, or 0 if there is none. */
+    public long computeLagMillis(Position position) {
+        Batch batch = window.findBatch(position.horizon());
+        if (batch == null) {
+            return position.equals(Position.NONE)
+                    ? 0
+                    : Math.max(0, getHead().createdMicros() - position.createdMicros()) / 1000;
+        }
+        Batch next = batch.getNext();
+        return next == null
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - next.getPublishedNanos());
+    }
+
+    /** Returns false if this relay knows another horizon by the same number. */
+    public boolean matchesPosition(Position position) {
+        Batch batch = window.findBatch(position.horizon());
+        return batch == null || batch.getPosition().equals(position);
+    }
+
+    /** Returns the office's slot at the head, or nothing while a batch is being written. Never blocks. */
+    public OptionalInt tryFindSlot(String officeId) {
+        if (!readLock.tryLock()) {
+            return OptionalInt.empty();
+        }
+        try {
+            return OptionalInt.of(slices.findOfficeSlot(officeId));
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    /** Returns the batches after {@code horizon}, or null if they are not all in memory. Never blocks. */
+    public @Nullable RecentChanges findRecentChanges(long horizon, int slot) {
+        BatchWindow.Pin pin = window.pinHorizon(horizon);
+        return pin == null ? null : new RecentChanges(pin, slot);
+    }
+
+    /** Opens the slice of the office that has {@code slot} at a recent horizon, or returns null. Never blocks. */
+    public @Nullable SliceView findView(long horizon, int slot) {
+        BatchWindow.Pin pin = window.pinHorizon(horizon);
+        return pin == null ? null : new SliceView(slices, readLock, pin, slot);
+    }
+
+    /** Opens the office's slice at the head. */
+    public SliceView openView(String officeId) {
+        readLock.lock();
+        try {
+            return requireNonNull(findView(getHead().horizon(), slices.findOfficeSlot(officeId)));
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    public PlanBuilder createPlanBuilder() {
+        return new PlanBuilder(directory, options.groupRowCount());
+    }
+
+    public Plan planRecentChanges(RecentChanges changes) {
+        try (PlanBuilder builder = createPlanBuilder()) {
+            changes.writeDifference(builder);
+            return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());
+        }
+    }
+
+    /**
+     * Plans the net difference from {@code fromHorizon} to the head, or returns null if the log cannot give it.
+     *
+     * @param resendRegained whether to include unchanged rows that left the slice and came back
+     */
+    public @Nullable Plan planCatchUp(String officeId, long fromHorizon, boolean resendRegained) {
+        try (SliceView view = openView(officeId);
+                PlanBuilder builder = createPlanBuilder()) {
+            return writeCatchUp(view, fromHorizon, resendRegained, builder) ? builder.buildPlan(view) : null;
+        }
+    }
+
+    boolean writeCatchUp(SliceView view, long fromHorizon, boolean resendRegained, DifferenceSink sink) {
+        return new CatchUp(view, fromHorizon, sink).writeDifference(log, resendRegained);
+    }
+
+    /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */
+    public boolean isRowCurrent(String officeId, int table, byte[] key, long horizon) {
+        readLock.lock();
+        try {
+            int slot = slices.findOfficeSlot(officeId);
+            int row = slices.findRow(table, key);
+            return slot != Slices.NOT_FOUND
+                    && row != Slices.NOT_FOUND
+                    && slices.getSets().containsOffice(slices.getSet(table, row), slot)
+                    && slices.getImages().getChangedHorizon(slices.getAddress(table, row)) <= horizon;
+        } finally {
+            readLock.unlock();
+        }
+    }
+}

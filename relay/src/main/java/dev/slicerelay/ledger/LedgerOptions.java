@@ -1,0 +1,36 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.protocol.ChunkCodec;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The limits and collaborators of a {@link Ledger}.
+ *
+ * @param windowRetention how long batches stay in memory; it must exceed the time that a failover takes
+ * @param logRetention how far back, by the source's clock, a catch-up can start
+ * @param groupRowCount the typical size of a row group; a power of two
+ * @param fileExecutor writes log segments, in submission order
+ */
+public record LedgerOptions(
+        Duration windowRetention,
+        Duration logRetention,
+        int segmentBytes,
+        int groupRowCount,
+        Executor fileExecutor,
+        RandomGenerator random,
+        LongSupplier nanoClock) {
+    public static LedgerOptions createDefault(Duration logRetention, Executor fileExecutor) {
+        return new LedgerOptions(
+                Duration.ofSeconds(45),
+                logRetention,
+                64 << 20,
+                ChunkCodec.MAX_ROW_COUNT,
+                fileExecutor,
+                new SecureRandom(),
+                System::nanoTime);
+    }
+}

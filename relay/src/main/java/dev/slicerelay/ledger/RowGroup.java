@@ -1,0 +1,56 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.store.RowImages;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of one table that get the same operation, named by address. Equal groups encode to equal chunks, whichever office
+ * they were planned for.
+ *
+ * @param byKey true if {@code data} holds keys; false if it holds each address as a difference from the previous one,
+ *     which an update follows with its old address
+ */
+public record RowGroup(int table, Operation operation, boolean byKey, int rowCount, ByteBuffer data) {
+    /**
+     * A row's image, or its key in a delete.
+     *
+     * @param oldImage the version that the office holds, if known
+     */
+    public record Entry(byte[] image, byte @Nullable [] oldImage) {}
+
+    /** Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. */
+    public List<Entry> readEntries(Schema schema, RowImages images, int firstRow, int maxBytes) {
+        Table definition = schema.getTable(table);
+        RowReader reader = new RowReader(definition.columns());
+        ByteReader input = new ByteReader(data.array());
+        int endRow = Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT);
+        List<Entry> entries = new ArrayList<>(endRow - firstRow);
+        long address = RowImages.ABSENT;
+        long byteCount = 0;
+        for (int row = 0; row < endRow && byteCount < maxBytes; row++) {
+            byte[] key = byKey ? input.readBytes() : null;
+            address += byKey ? 0 : input.readSigned();
+            long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+            if (row >= firstRow) {
+                byte[] image = key != null ? key : images.readImage(address);
+                if (operation == Operation.DELETE && !byKey) {
+                    image = RowWriter.encodeKey(definition, reader.wrap(image));
+                }
+                byte[] oldImage = oldAddress == RowImages.ABSENT ? null : images.readImage(oldAddress);
+                entries.add(new Entry(image, oldImage));
+                byteCount += (long) image.length + (oldImage == null ? 0 : oldImage.length);
+            }
+        }
+        return entries;
+    }
+}

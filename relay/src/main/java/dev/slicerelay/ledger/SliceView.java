@@ -1,0 +1,156 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.RowSource;
+import dev.slicerelay.store.RowImages;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One office's slice at one horizon, readable while the store advances. One thread uses it at a time.
+ *
+ * <p>Each read takes the store's read lock briefly, and first copies the old state of the rows that later batches changed
+ * for this office into an overlay. A row's state at the horizon is its overlay entry, or else its current state. The
+ * writer pays nothing for a view, and the overlay grows only with this office's changes while the view is open.
+ */
+public final class SliceView implements RowSource, AutoCloseable {
+    private static final int ROWS_PER_LOCK = 1 << 16;
+
+    private final Slices slices;
+    private final Lock readLock;
+    private final BatchWindow.Pin pin;
+    private final int slot;
+    private final Int2ObjectOpenHashMap<Overlay> overlays = new Int2ObjectOpenHashMap<>();
+    private Batch lastAbsorbed;
+
+    private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
+
+    SliceView(Slices slices, Lock readLock, BatchWindow.Pin pin, int slot) {
+        this.slices = slices;
+        this.readLock = readLock;
+        this.pin = pin;
+        this.slot = slot;
+        lastAbsorbed = pin.getBatch();
+    }
+
+    public Position getPosition() {
+        return pin.getBatch().getPosition();
+    }
+
+    public int getSlot() {
+        return slot;
+    }
+
+    public Schema getSchema() {
+        return slices.getDefinition().getOfficeSchema();
+    }
+
+    public RowImages getImages() {
+        return slices.getImages();
+    }
+
+    BatchWindow.Pin getPin() {
+        return pin;
+    }
+
+    @Override
+    public void scanTable(int table, Consumer<Row> consumer) {
+        RowReader reader = new RowReader(getSchema().getTable(table).columns());
+        scanRows(
+                table,
+                -1,
+                (_, address) -> consumer.accept(reader.wrap(getImages().readImage(address))));
+    }
+
+    /** Visits the slice's rows of {@code table}. It may skip those whose version is from {@code changedAfter} or earlier. */
+    void scanRows(int table, long changedAfter, Slices.RowConsumer consumer) {
+        Overlay overlay = getOverlay(table);
+        IntArrayList rows = new IntArrayList();
+        LongArrayList addresses = new LongArrayList();
+        int rowLimit = slot == Slices.NOT_FOUND ? 0 : readStore(() -> slices.getRowLimit(table));
+        for (int start = 0; start < rowLimit; start += ROWS_PER_LOCK) {
+            int fromRow = start;
+            int toRow = Math.min(rowLimit, fromRow + ROWS_PER_LOCK);
+            rows.clear();
+            addresses.clear();
+            int count = readStore(() -> {
+                slices.scanRows(table, fromRow, toRow, slot, changedAfter, (row, address) -> {
+                    rows.add(row);
+                    addresses.add(address);
+                });
+                return rows.size();
+            });
+            boolean overlaid = overlay.rows().intersects(fromRow, toRow);
+            for (int index = 0; index < count; index++) {
+                if (!overlaid || !overlay.rows().contains(rows.getInt(index))) {
+                    consumer.accept(rows.getInt(index), addresses.getLong(index));
+                }
+            }
+            for (long row = overlay.rows().nextValue(fromRow);
+                    row >= 0 && row < toRow;
+                    row = overlay.rows().nextValue((int) row + 1)) {
+                if (overlay.addresses().containsKey((int) row)) {
+                    consumer.accept((int) row, overlay.addresses().get((int) row));
+                }
+            }
+        }
+    }
+
+    /** Returns the row id of {@code key} if the row is in the slice, otherwise {@link Slices#NOT_FOUND}. */
+    int findRow(int table, byte[] key) {
+        return readStore(() -> {
+            int row = slices.findRow(table, key);
+            if (row == Slices.NOT_FOUND) {
+                return row;
+            }
+            Overlay overlay = getOverlay(table);
+            boolean inSlice = overlay.rows().contains(row)
+                    ? overlay.addresses().containsKey(row)
+                    : slices.getSets().containsOffice(slices.getSet(table, row), slot);
+            return inSlice ? row : Slices.NOT_FOUND;
+        });
+    }
+
+    @Override
+    public void close() {
+        pin.close();
+    }
+
+    private int readStore(IntSupplier read) {
+        // The first call does nearly all the work, so that the writer does not wait for it.
+        absorbBatches();
+        readLock.lock();
+        try {
+            absorbBatches();
+            return read.getAsInt();
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    private void absorbBatches() {
+        for (Batch batch = lastAbsorbed.getNext(); batch != null; batch = batch.getNext()) {
+            batch.scanChanges(slot, (table, row, oldAddress, _) -> {
+                Overlay overlay = getOverlay(table);
+                if (overlay.rows().checkedAdd(row) && oldAddress != RowImages.ABSENT) {
+                    overlay.addresses().put(row, oldAddress);
+                }
+            });
+            lastAbsorbed = batch;
+        }
+    }
+
+    private Overlay getOverlay(int table) {
+        return overlays.computeIfAbsent(table, _ -> new Overlay(new RoaringBitmap(), new Int2LongOpenHashMap()));
+    }
+}

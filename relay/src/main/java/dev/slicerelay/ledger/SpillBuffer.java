@@ -1,0 +1,67 @@
+package dev.slicerelay.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/** Byte arrays that stay on the heap up to a total size, and go to a temporary file beyond it. Not thread-safe. */
+final class SpillBuffer implements AutoCloseable {
+    private static final int MAX_HEAP_BYTES = 128 * 1024;
+
+    private final Path directory;
+    private @Nullable FileChannel file;
+    private long heapBytes;
+
+    /** A stored array: {@code data}, or else {@code length} bytes at {@code fileOffset}. */
+    record Handle(byte @Nullable [] data, long fileOffset, int length) {}
+
+    SpillBuffer(Path directory) {
+        this.directory = directory;
+    }
+
+    Handle writeBytes(byte[] data) {
+        if (heapBytes + data.length <= MAX_HEAP_BYTES) {
+            heapBytes += data.length;
+            return new Handle(data, 0, data.length);
+        }
+        try {
+            if (file == null) {
+                file = FileChannel.open(
+                        Files.createTempFile(directory, "plan", ".tmp"),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE);
+            }
+            return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write a delivery plan in " + directory, e);
+        }
+    }
+
+    byte[] readBytes(Handle handle) {
+        try {
+            return handle.data() != null
+                    ? handle.data()
+                    : ChecksummedBlocks.readBlock(requireNonNull(file), handle.fileOffset(), handle.length());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read a delivery plan in " + directory, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package dev.slicerelay.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the change feed to the store and the ledger, and offers them to the sessions of a {@link DeliveryHub}.
+ *
+ * <p>The capture thread owns the state, and calls {@link #close} too, because an unfinished batch holds the write lock. Any
+ * thread may call the getters.
+ */
+public final class Replica implements ChangeSink, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final Path storeDirectory;
+    private final Path ledgerDirectory;
+    private final DeliveryHub hub;
+    private final LedgerOptions options;
+    private final Duration checkpointInterval;
+    private final LongAdder changeCount = new LongAdder();
+    private final LongAdder loadedRowCount = new LongAdder();
+    private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
+    private long nextCheckpointNanos;
+    private volatile @Nullable Mirror mirror;
+    private volatile @Nullable Contents contents;
+    private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
+    private volatile String blockedReason = "";
+
+    /** A loaded store and its ledger. A reader of {@code mirror} holds {@code readLock}. */
+    public record Contents(Mirror mirror, Ledger ledger, Lock readLock) {}
+
+    public Replica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
+        storeDirectory = directory.resolve("store");
+        ledgerDirectory = directory.resolve("ledger");
+        this.hub = hub;
+        this.options = options;
+        this.checkpointInterval = checkpointInterval;
+    }
+
+    /** Restores the last checkpoint of {@code definition} and returns its position, or {@link Position#NONE} without one. */
+    public Position openCheckpoint(Definition definition) {
+        close();
+        mirror = Mirror.open(storeDirectory, definition).orElse(null);
+        return mirror == null ? Position.NONE : publishContents().ledger().getHead();
+    }
+
+    @Override
+    public void beginRebuild(Definition definition) {
+        close();
+        loadedRowCount.reset();
+        blockedReason = "";
+        mirror = Mirror.create(storeDirectory, definition);
+    }
+
+    @Override
+    public void loadRows(int table, List<byte[]> images) {
+        requireNonNull(mirror).loadRows(table, images);
+        loadedRowCount.add(images.size());
+    }
+
+    @Override
+    public void upsertRow(int table, byte[] image) {
+        lockMirror().upsertRow(table, image);
+        changeCount.increment();
+    }
+
+    @Override
+    public void deleteRow(int table, byte[] key) {
+        lockMirror().deleteRow(table, key);
+        changeCount.increment();
+    }
+
+    @Override
+    public void replaceTable(int table) {
+        lockMirror().replaceTable(table);
+    }
+
+    @Override
+    public void commitBatch(Position position) {
+        ChangeSet changes = lockMirror().commitBatch(position);
+        Contents current = contents;
+        if (current == null) {
+            unlockMirror();
+            current = publishContents();
+        } else {
+            current.ledger().appendBatch(position, changes, () -> {
+                unlockMirror();
+                hub.notifyNewHorizon();
+            });
+        }
+        maintainStore(current);
+    }
+
+    @Override
+    public void confirmCurrent(long asOfNanos, History history) {
+        blockedReason = "";
+        hub.confirmCurrent(asOfNanos, history);
+        maintainStore(requireNonNull(contents));
+    }
+
+    @Override
+    public void reportBlocked(String reason) {
+        blockedReason = reason;
+    }
+
+    /** Returns null until a store is loaded. */
+    public @Nullable Contents getContents() {
+        return contents;
+    }
+
+    /** Returns the position of the store's last complete checkpoint. */
+    public Position getDurablePosition() {
+        return requireNonNull(durablePosition.get());
+    }
+
+    public RelayOperations.RelayState getState() {
+        Contents current = contents;
+        boolean ready = hub.isReady();
+        String detail = ready ? "" : describeDelay();
+        return current == null
+                ? new RelayOperations.RelayState(
+                        false, detail, Position.NONE, loadedRowCount.sum(), changeCount.sum(), 0)
+                : new RelayOperations.RelayState(
+                        ready,
+                        detail,
+                        current.ledger().getHead(),
+                        current.mirror().getRowCount(),
+                        changeCount.sum(),
+                        current.mirror().getMemoryBytes());
+    }
+
+    /** Makes the last batch durable, unless a later one is unfinished, and waits for it. */
+    public void writeCheckpoint() {
+        checkpoint.join();
+        Contents current = contents;
+        if (current != null && !lock.isWriteLocked()) {
+            startCheckpoint(current);
+            checkpoint.join();
+        }
+    }
+
+    /** Ends all sessions and frees the store. The replica can be opened or rebuilt again. */
+    @Override
+    public void close() {
+        hub.detachLedger("the relay has closed its store");
+        contents = null;
+        // A checkpoint that completes late must not describe the next store.
+        durablePosition = new AtomicReference<>(Position.NONE);
+        Mirror closing = mirror;
+        mirror = null;
+        try {
+            if (closing != null) {
+                closing.close();
+            }
+        } finally {
+            unlockMirror();
+        }
+    }
+
+    private String describeDelay() {
+        if (!blockedReason.isEmpty()) {
+            return blockedReason;
+        }
+        return contents == null && mirror != null
+                ? "copying the source: " + loadedRowCount.sum() + " rows so far"
+                : "not current with the source";
+    }
+
+    private Contents publishContents() {
+        Mirror loaded = requireNonNull(mirror);
+        Ledger ledger;
+        try {
+            ledger = new Ledger(
+                    loaded, loaded.getStoreId(), loaded.getPosition(), lock.readLock(), ledgerDirectory, options);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the ledger in " + ledgerDirectory, e);
+        }
+        Contents published = new Contents(loaded, ledger, lock.readLock());
+        contents = published;
+        nextCheckpointNanos = options.nanoClock().getAsLong();
+        hub.attachLedger(ledger, loaded.getRowCount());
+        return published;
+    }
+
+    private void maintainStore(Contents current) {
+        current.ledger().releaseHorizons(current.mirror()::releaseHorizons);
+        if (options.nanoClock().getAsLong() - nextCheckpointNanos >= 0 && checkpoint.isDone()) {
+            startCheckpoint(current);
+        }
+    }
+
+    private void startCheckpoint(Contents current) {
+        if (current.ledger().getHead().equals(getDurablePosition())) {
+            return;
+        }
+        nextCheckpointNanos = options.nanoClock().getAsLong() + checkpointInterval.toNanos();
+        AtomicReference<Position> result = durablePosition;
+        checkpoint = current.ledger()
+                .flushLog()
+                .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> result.set(position))
+                .exceptionally(failure -> {
+                    if (current.equals(contents)) {
+                        LOG.warn("Cannot write a checkpoint to {}: {}", storeDirectory, failure.getMessage());
+                    }
+                    return null;
+                });
+    }
+
+    private Mirror lockMirror() {
+        if (!lock.isWriteLockedByCurrentThread()) {
+            lock.writeLock().lock();
+        }
+        return requireNonNull(mirror);
+    }
+
+    private void unlockMirror() {
+        if (lock.isWriteLockedByCurrentThread()) {
+            lock.writeLock().unlock();
+        }
+    }
+}
