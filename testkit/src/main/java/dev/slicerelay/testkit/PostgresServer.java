@@ -1,0 +1,188 @@
+package dev.slicerelay.testkit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A throwaway PostgreSQL server with trust authentication and the superuser {@code postgres}. It listens on loopback
+ * unless the setting {@code listen_addresses} says otherwise. Under root it runs as {@code nobody}.
+ */
+public final class PostgresServer implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final int NOBODY_ID = 65534;
+    private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+    private final TemporaryDirectory directory;
+    private final Path binDirectory;
+    private final Map<String, String> settings = new LinkedHashMap<>();
+    private final int port;
+    private final AtomicInteger databaseCount = new AtomicInteger();
+    private @Nullable ChildProcess postmaster;
+    private boolean closed;
+
+    private PostgresServer(Path parentDirectory, Map<String, String> overrides) throws IOException {
+        binDirectory = PostgresBinaries.getBinDirectory();
+        directory = TemporaryDirectory.create(parentDirectory, "postgres");
+        settings.put("listen_addresses", "127.0.0.1");
+        settings.put("unix_socket_directories", "");
+        settings.put("max_connections", "200");
+        settings.put("dynamic_shared_memory_type", "mmap");
+        settings.putAll(overrides);
+        port = Integer.parseInt(settings.computeIfAbsent("port", _ -> Integer.toString(Ports.allocatePort())));
+    }
+
+    /** Starts a server for tests: {@code fsync} is off, which survives {@link #crash} but not a power loss. */
+    public static PostgresServer start() {
+        return start(Map.of("fsync", "off"));
+    }
+
+    /** Starts a server with PostgreSQL's default durability and the given {@code postgresql.conf} settings. */
+    public static PostgresServer start(Map<String, String> settings) {
+        return start(Path.of(System.getProperty("java.io.tmpdir")), settings);
+    }
+
+    /** Starts a server in a new subdirectory of {@code parentDirectory}, which the server's user must be able to enter. */
+    public static PostgresServer start(Path parentDirectory, Map<String, String> settings) {
+        try {
+            PostgresServer server = new PostgresServer(parentDirectory, settings);
+            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+            server.initializeDataDirectory();
+            server.restart();
+            return server;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns this JVM's shared test server, which ends with the JVM. Callers must not stop, crash or close it. */
+    public static PostgresServer getShared() {
+        return SharedHolder.SERVER;
+    }
+
+    private static final class SharedHolder {
+        static final PostgresServer SERVER = start(Map.of("fsync", "off", "max_connections", "500"));
+    }
+
+    private void initializeDataDirectory() throws IOException {
+        if (IS_ROOT) {
+            Files.setAttribute(directory.path(), "unix:uid", NOBODY_ID);
+        }
+        CommandResult.run(buildCommand(
+                        "initdb", List.of("-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")))
+                .requireSuccess();
+        Files.writeString(
+                getDataDirectory().resolve("pg_hba.conf"), "host all all samenet trust\n", StandardOpenOption.APPEND);
+    }
+
+    private List<String> buildCommand(String program, List<String> arguments) {
+        List<String> command = new ArrayList<>();
+        if (IS_ROOT) {
+            command.addAll(List.of("setpriv", "--reuid=" + NOBODY_ID, "--regid=" + NOBODY_ID, "--clear-groups"));
+        }
+        command.addAll(List.of(
+                binDirectory.resolve(program).toString(),
+                "-D",
+                getDataDirectory().toString()));
+        command.addAll(arguments);
+        return command;
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    public synchronized long getPid() {
+        return requireNonNull(postmaster, "The server is stopped").getPid();
+    }
+
+    public Path getDataDirectory() {
+        return directory.path().resolve("data");
+    }
+
+    public Path getLogFile() {
+        return directory.path().resolve("postgres.log");
+    }
+
+    /** Returns the existing database {@code name}, accessed as the superuser. */
+    public Database getDatabase(String name) {
+        return getDatabase(name, "postgres");
+    }
+
+    public Database getDatabase(String name, String user) {
+        return new Database("jdbc:postgresql://127.0.0.1:" + port + "/" + name + "?user=" + user);
+    }
+
+    /** Creates an empty database with a generated name. */
+    public Database createDatabase() {
+        return createDatabase("test_" + databaseCount.incrementAndGet());
+    }
+
+    public Database createDatabase(String name) {
+        getDatabase("postgres").execute("CREATE DATABASE \"" + name + "\"");
+        return getDatabase(name);
+    }
+
+    /** Ends every server process with no checkpoint, so that {@link #restart} runs crash recovery. */
+    public void crash() {
+        terminate("QUIT");
+    }
+
+    /** Shuts the server down cleanly and keeps its data. */
+    public void stop() {
+        terminate("INT");
+    }
+
+    private synchronized void terminate(String signal) {
+        if (postmaster != null) {
+            postmaster.sendSignal(signal);
+            postmaster.awaitExit(TIMEOUT);
+            postmaster = null;
+        }
+    }
+
+    /** Stops the server if it runs, starts it on the same port and waits until it accepts connections. */
+    public synchronized void restart() {
+        stop();
+        List<String> arguments = new ArrayList<>();
+        settings.forEach((name, value) -> arguments.addAll(List.of("-c", name + "=" + value)));
+        ChildProcess process = ChildProcess.start(buildCommand("postgres", arguments), Map.of(), getLogFile(), "QUIT");
+        postmaster = process;
+        Polling.waitUntil("PostgreSQL accepts connections on port " + port, TIMEOUT, () -> acceptsConnections(process));
+    }
+
+    private boolean acceptsConnections(ChildProcess process) {
+        try (Connection _ = getDatabase("postgres").connect()) {
+            return true;
+        } catch (SQLException e) {
+            if (!process.isAlive()) {
+                throw new IllegalStateException("PostgreSQL exited:\n" + FileTrees.readText(getLogFile()), e);
+            }
+            return false;
+        }
+    }
+
+    /** Ends the server and deletes its data. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            crash();
+            directory.close();
+            Ports.releasePort(port);
+        }
+    }
+}
