@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class Checkpointer implements AutoCloseable {
 
     private final Path directory;
     private final PagedMemory memory;
+    private final Consumer<MalformedDataException> damageListener;
     private @Nullable Thread thread;
     private @Nullable PageSnapshot snapshot;
 
@@ -43,7 +45,8 @@ final class Checkpointer implements AutoCloseable {
     /** The log files of the last checkpoint and of the running one. */
     private volatile Set<Path> neededLogFiles = Set.of();
 
-    Checkpointer(Path directory, PagedMemory memory) {
+    Checkpointer(Path directory, PagedMemory memory, Consumer<MalformedDataException> damageListener) {
+        this.damageListener = damageListener;
         this.directory = directory;
         this.memory = memory;
     }
@@ -84,11 +87,11 @@ final class Checkpointer implements AutoCloseable {
 
     private void writeCheckpoint(ByteWriter manifest, PageSnapshot pages, Map<Path, Integer> logFiles)
             throws IOException {
+        logFiles.forEach((file, byteCount) -> requireSize(file, byteCount));
+        requireSize(
+                directory.resolve(PAGE_FILE), (long) pageTable.getUsedFrames().length() * PagedArray.PAGE_BYTES);
         PageTable newTable = pages.writePages(directory.resolve(PAGE_FILE), pageTable);
         for (Map.Entry<Path, Integer> file : logFiles.entrySet()) {
-            if (Files.size(file.getKey()) < file.getValue()) {
-                throw new IOException(file.getKey() + " is shorter than the expected " + file.getValue() + " bytes");
-            }
             if (!file.getValue().equals(syncedLogFiles.get(file.getKey()))) {
                 syncFile(file.getKey());
             }
@@ -102,6 +105,15 @@ final class Checkpointer implements AutoCloseable {
         pageTable = newTable;
         syncedLogFiles = logFiles;
         hasUnsavedPages = false;
+    }
+
+    private void requireSize(Path file, long byteCount) {
+        if (file.toFile().length() < byteCount) {
+            MalformedDataException damage = new MalformedDataException(
+                    file + " is missing or shorter than the expected " + byteCount + " bytes");
+            damageListener.accept(damage);
+            throw damage;
+        }
     }
 
     private static void syncFile(Path path) throws IOException {

@@ -80,16 +80,17 @@ final class ImageLog implements RowImages, AutoCloseable {
         }
     }
 
-    private MalformedDataException recordDamage(MalformedDataException failure) {
+    /** Makes {@link #requireUndamaged} fail, and returns {@code failure}. Thread-safe. */
+    MalformedDataException recordDamage(MalformedDataException failure) {
         damage = failure;
         return failure;
     }
 
-    /** Fails if any thread has read a damaged record. */
+    /** Fails if any thread has found damage. */
     void requireUndamaged() {
         MalformedDataException failure = damage;
         if (failure != null) {
-            throw new MalformedDataException("the image log is damaged: " + failure.getMessage(), failure);
+            throw new MalformedDataException("the store is damaged: " + failure.getMessage(), failure);
         }
     }
 

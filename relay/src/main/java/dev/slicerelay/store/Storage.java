@@ -52,7 +52,7 @@ public final class Storage implements AutoCloseable {
         this.definitionId = definitionId;
         log = new ImageLog(directory);
         compactor = new LogCompactor(log, indexes);
-        checkpointer = new Checkpointer(directory, memory);
+        checkpointer = new Checkpointer(directory, memory, log::recordDamage);
     }
 
     /** Deletes any store in the directory. Files that no store wrote stay. */

@@ -106,6 +106,15 @@ final class MirrorChecker {
         new ReferenceEvaluator(mirror.getDefinition(), rows).computeSlices().forEach((officeId, expected) -> {
             int slot = mirror.findOfficeSlot(officeId);
             officeSlots.set(slot);
+            rows.keySet().stream()
+                    .skip(mirror.getPosition().horizon() * (slot + 1) % rows.size())
+                    .limit(2)
+                    .forEach(key -> {
+                        RowExplanation explanation = mirror.explainRow(slot, key.table(), key.getKey());
+                        assertThat(explanation.inSlice()).isEqualTo(expected.contains(key));
+                        assertThat(explanation.lines().getLast())
+                                .containsPattern(explanation.inSlice() ? "names the office|all offices" : "^no row");
+                    });
             Set<RowKey> scanned = new HashSet<>();
             for (int table = 0; table < mirror.getDefinition().schema().tables().size(); table++) {
                 mirror.scanRows(

@@ -1,0 +1,154 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Measures a mirror of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. */
+public final class MirrorBenchmark {
+    private static final int BATCH_SIZE = 2000;
+
+    private final SyntheticFinvale data;
+    private final Mirror mirror;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long version;
+
+    private MirrorBenchmark(SyntheticFinvale data, Mirror mirror) {
+        this.data = data;
+        this.mirror = mirror;
+    }
+
+    public static void main(String[] arguments) {
+        Path directory = Path.of(arguments[0]);
+        SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
+        Definition definition = SyntheticFinvale.createDefinition();
+        try (Mirror mirror = Mirror.create(directory, definition)) {
+            new MirrorBenchmark(data, mirror).runPhases();
+        }
+        measurePhase("open and close", () -> {
+            try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+                return mirror.getRowCount();
+            }
+        });
+    }
+
+    private void runPhases() {
+        measurePhase("generate and load", () -> {
+            data.loadInto(mirror);
+            return mirror.getRowCount();
+        });
+        measurePhase("bulk closure", () -> commitBatch() + mirror.getRowCount());
+        printMemory();
+        measureCheckpoint();
+        for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
+            data.moveList(mirror, list, true);
+            measurePhase("move list " + list, this::commitBatch);
+        }
+        for (int run = 0; run < 3; run++) {
+            measurePhase("mixed changes", () -> runBatches(250, this::writeMixedChange));
+        }
+        measurePhase("children of one product", () -> runBatches(500, () -> insertOrderLine(0)));
+        measurePhase(
+                "empty batches",
+                () -> LongStream.range(0, 100_000).map(_ -> 1 + commitBatch()).sum());
+        printMemory();
+        measureCheckpoint();
+    }
+
+    /** Commits small batches during a checkpoint, and prints the longest time for which the writer was busy. */
+    private void measureCheckpoint() {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
+        long startedNanos = System.nanoTime();
+        long maxBatchNanos = 0;
+        while (!checkpoint.isDone()) {
+            long batchStartNanos = System.nanoTime();
+            IntStream.range(0, 120).forEach(_ -> writeMixedChange());
+            commitBatch();
+            maxBatchNanos = Math.max(maxBatchNanos, System.nanoTime() - batchStartNanos);
+            LockSupport.parkNanos(10_000_000);
+        }
+        checkpoint.join();
+        System.out.printf(
+                Locale.ROOT,
+                "checkpoint: %.2f s, start %.1f ms, slowest concurrent batch %.1f ms%n",
+                (System.nanoTime() - startNanos) / 1e9,
+                (startedNanos - startNanos) / 1e6,
+                maxBatchNanos / 1e6);
+    }
+
+    private long runBatches(int batchCount, Runnable writer) {
+        for (int batch = 0; batch < batchCount; batch++) {
+            IntStream.range(0, BATCH_SIZE).forEach(_ -> writer.run());
+            commitBatch();
+        }
+        return (long) batchCount * BATCH_SIZE;
+    }
+
+    private void writeMixedChange() {
+        int choice = random.nextInt(100);
+        if (choice < 40) {
+            insertOrderLine(chooseZipfId(Entity.PRODUCT));
+        } else if (choice < 45) {
+            mirror.deleteRow(
+                    Entity.INVOICE_LINE.ordinal(),
+                    SyntheticFinvale.encodeKey(random.nextLong(data.getRowCount(Entity.INVOICE_LINE))));
+        } else {
+            Entity entity = choice < 80 ? Entity.SALES_ORDER : choice < 98 ? Entity.PRICE : Entity.PRODUCT;
+            mirror.upsertRow(entity.ordinal(), data.createRow(entity, chooseZipfId(entity), ++version));
+        }
+    }
+
+    private void insertOrderLine(long product) {
+        long id = data.getRowCount(Entity.ORDER_LINE) + ++version;
+        mirror.upsertRow(
+                Entity.ORDER_LINE.ordinal(),
+                SyntheticFinvale.encodeRow(id, 0, chooseZipfId(Entity.SALES_ORDER), product));
+    }
+
+    private long chooseZipfId(Entity entity) {
+        long rowCount = data.getRowCount(entity);
+        return ((long) Math.pow((double) rowCount, random.nextDouble())) * 2_654_435_761L % rowCount;
+    }
+
+    private long commitBatch() {
+        int entryCount = mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0))
+                .size();
+        mirror.releaseHorizons(
+                mirror.getPosition().horizon() - 1, mirror.getPosition().horizon() - 1);
+        return entryCount;
+    }
+
+    private void printMemory() {
+        System.out.printf(
+                Locale.ROOT,
+                "memory: %d MiB, %.1f bytes per row%n",
+                mirror.getMemoryBytes() >> 20,
+                (double) mirror.getMemoryBytes() / mirror.getRowCount());
+    }
+
+    private static void measurePhase(String name, LongSupplier phase) {
+        long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long startNanos = System.nanoTime();
+        long itemCount = phase.getAsLong();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        double cpuSeconds = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e9;
+        System.out.printf(
+                Locale.ROOT,
+                "%s: %,d in %.3f s (writer CPU %.3f s), %,.0f/s%n",
+                name,
+                itemCount,
+                seconds,
+                cpuSeconds,
+                itemCount / seconds);
+    }
+}

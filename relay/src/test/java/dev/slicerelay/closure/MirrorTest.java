@@ -1,0 +1,231 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SyntheticFinvale.encodeKey;
+import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.store.RowImages;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MirrorTest {
+    private static final int CUSTOMER = Entity.CUSTOMER.ordinal();
+
+    private final Path directory;
+    private final Mirror mirror;
+
+    MirrorTest(@TempDir Path directory) {
+        this.directory = directory;
+        mirror = Mirror.create(directory, SyntheticFinvale.createDefinition());
+    }
+
+    @AfterEach
+    void closeMirror() {
+        mirror.close();
+    }
+
+    @Test
+    void explainsTheChainAndItsAbsence() {
+        loadOffices(2);
+        upsertRow(Entity.KIND, 1, 0, 2);
+        upsertRow(Entity.KIND, 2, 0, 1);
+        upsertRow(Entity.PRODUCT, 3, 1, 0, 0);
+        upsertRow(Entity.PRICE_LIST, 4, 0);
+        upsertRow(Entity.PRICE, 5, 4, 3, 0);
+        upsertRow(Entity.ASSIGNMENT, 6, 1, 4);
+        upsertRow(Entity.CUSTOMER, 7, 0);
+        upsertRow(Entity.ADDRESS, 8, 7);
+        commitNext(mirror);
+        int slot = mirror.findOfficeSlot("1");
+        assertThat(mirror.explainRow(slot, Entity.KIND.ordinal(), encodeKey(2)))
+                .isEqualTo(
+                        new RowExplanation(
+                                true,
+                                List.of(
+                                        "kind (2) is referenced by kind (1) through kind_kind",
+                                        "kind (1) is referenced by product (3) through product_kind",
+                                        "product (3) is referenced by price (5) through price_product",
+                                        "price (5) is selected by the rule on line 4: it references price_list (4) through price_price_list",
+                                        "price_list (4) is selected by the rule on line 3: it is referenced by assignment (6) through assignment_price_list",
+                                        "assignment (6) is selected by the rule on line 2: its column branch_id names the office")));
+        assertThat(mirror.explainRow(slot, Entity.ADDRESS.ordinal(), encodeKey(8)))
+                .isEqualTo(new RowExplanation(
+                        false,
+                        List.of(
+                                "address (8) is not selected by the rule on line 6: its parent customer (7) is not selected",
+                                "customer (7) is not selected by the rule on line 5: its column branch_id is 0",
+                                "no row in the office's slice references address (8)")));
+        assertThat(mirror.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0)))
+                .isEqualTo(new RowExplanation(false, List.of("family (0) does not exist at the source")));
+    }
+
+    @Test
+    void longCycleEntersAndLeavesAsAWhole() {
+        int length = 30_000;
+        loadOffices(1);
+        IntStream.range(0, length).forEach(id -> upsertRow(Entity.KIND, id, 0, (id + 1) % length));
+        upsertRow(Entity.PRODUCT, 0, 0, 0, 0);
+        upsertRow(Entity.PRICE_LIST, 0, 0);
+        upsertRow(Entity.PRICE, 0, 0, 0, 0);
+        upsertRow(Entity.ASSIGNMENT, 0, 0, 0);
+        commitNext(mirror);
+        assertThat(countRows(Entity.KIND, 0)).isEqualTo(length);
+        mirror.deleteRow(Entity.PRICE.ordinal(), encodeKey(0));
+        commitNext(mirror);
+        assertThat(countRows(Entity.KIND, 0)).isZero();
+    }
+
+    @Test
+    void batchLargerThanTheHeapBufferSpills() {
+        int rowCount = 2_200_000;
+        loadOffices(1);
+        IntStream.range(0, rowCount).forEach(id -> upsertRow(Entity.CUSTOMER, id, 0));
+        ChangeSet changes = commitNext(mirror);
+        assertThat(changes.size()).isEqualTo(1 + rowCount);
+        for (int id = rowCount - 1; id >= 0; id -= 997) {
+            assertThat(mirror.getImages().readImage(changes.getNewAddress(1 + id)))
+                    .isEqualTo(encodeRow(id, 0, 0));
+            assertThat(mirror.getSets().containsOffice(changes.getNewSet(1 + id), 0))
+                    .isTrue();
+        }
+        commitAndRelease();
+        assertThatThrownBy(() -> changes.getRow(rowCount)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void keysWithEqualHashesStayDistinct() {
+        // About ten pairs of 300,000 keys that exceed 32 bits share their hash.
+        loadOffices(1);
+        LongStream.range(0, 300_000).forEach(id -> upsertRow(Entity.CUSTOMER, id << 32, 0));
+        commitNext(mirror);
+        assertThat(countRows(Entity.CUSTOMER, 0)).isEqualTo(300_000);
+    }
+
+    @Test
+    void storesAnImageLargerThanASegment() {
+        loadOffices(1);
+        RowWriter writer = new RowWriter(3);
+        writer.addLong(1);
+        writer.addLong(0);
+        writer.addString("x".repeat(10 << 20));
+        byte[] image = writer.finishRow();
+        mirror.upsertRow(Entity.CURRENCY.ordinal(), image);
+        assertThat(mirror.getImages().readImage(commitNext(mirror).getNewAddress(0)))
+                .isEqualTo(image);
+    }
+
+    @Test
+    void memoryAndDiskLevelOffUnderSteadyLoad() throws IOException {
+        SyntheticFinvale data = new SyntheticFinvale(20_000, 300);
+        data.loadInto(mirror);
+        commitNext(mirror);
+        Random random = new Random(1);
+        long[] maxDiskBytes = new long[2];
+        long[] memoryBytes = new long[2];
+        for (int batch = 0; batch < 1200; batch++) {
+            data.moveList(mirror, batch % 8, batch / 8 % 2 == 0);
+            for (long id = 1_000_000 + 100L * batch; id < 1_000_100 + 100L * batch; id++) {
+                // Each line references a product that never exists, whose id must be reclaimed too.
+                upsertRow(Entity.ORDER_LINE, id, random.nextLong(data.getRowCount(Entity.SALES_ORDER)), id);
+                mirror.deleteRow(Entity.ORDER_LINE.ordinal(), encodeKey(id - 500));
+                mirror.upsertRow(
+                        Entity.PRICE.ordinal(),
+                        data.createRow(Entity.PRICE, random.nextLong(data.getRowCount(Entity.PRICE)), id));
+            }
+            commitAndRelease();
+            if (batch % 40 == 0) {
+                mirror.startCheckpoint().join();
+                try (Stream<Path> files = Files.list(directory)) {
+                    long diskBytes =
+                            files.mapToLong(file -> file.toFile().length()).sum();
+                    maxDiskBytes[batch / 600] = Math.max(maxDiskBytes[batch / 600], diskBytes);
+                }
+                memoryBytes[batch / 600] = mirror.getMemoryBytes();
+            }
+        }
+        assertThat(memoryBytes[1]).isLessThan(memoryBytes[0] * 11 / 10);
+        assertThat(maxDiskBytes[1]).isLessThan(maxDiskBytes[0] * 12 / 10);
+        for (Entity entity : List.of(Entity.PRODUCT, Entity.CUSTOMER, Entity.SHIPMENT)) {
+            for (long id = 0; id < data.getRowCount(entity); id++) {
+                long address = mirror.getAddress(entity.ordinal(), mirror.findRow(entity.ordinal(), encodeKey(id)));
+                assertThat(mirror.getImages().readImage(address)).isEqualTo(data.createRow(entity, id, 0));
+            }
+        }
+    }
+
+    @Test
+    void readerSeesAnOldChangeSetUnchangedUntilTheMirrorCloses() {
+        SyntheticFinvale data = new SyntheticFinvale(20_000, 300);
+        data.loadInto(mirror);
+        commitNext(mirror);
+        data.moveList(mirror, 0, true);
+        ChangeSet changes = commitNext(mirror);
+        long expected = hashChanges(changes);
+        CompletableFuture<Void> reader = CompletableFuture.runAsync(
+                () -> LongStream.generate(() -> hashChanges(changes))
+                        .forEach(hash -> assertThat(hash).isEqualTo(expected)),
+                Thread.ofPlatform()::start);
+        for (int batch = 0; batch < 300; batch++) {
+            data.moveList(mirror, batch % 8, batch / 8 % 2 == 1);
+            commitNext(mirror);
+            mirror.releaseHorizons(1, 1);
+        }
+        mirror.close();
+        assertThatThrownBy(reader::join).hasCauseInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> mirror.getSet(CUSTOMER, 0)).isInstanceOf(IllegalStateException.class);
+    }
+
+    private long hashChanges(ChangeSet changes) {
+        long hash = 0;
+        long[] words = new long[5];
+        for (int entry = 0; entry < changes.size(); entry++) {
+            if (changes.getOldAddress(entry) != RowImages.ABSENT) {
+                mirror.getSets().copyWords(changes.getOldSet(entry), words);
+                hash += Hashing.addLong(
+                        Hashing.hashBytes(mirror.getImages().readImage(changes.getOldAddress(entry))),
+                        Arrays.hashCode(words));
+            }
+        }
+        return hash;
+    }
+
+    private void loadOffices(int officeCount) {
+        mirror.loadRows(
+                0,
+                IntStream.range(0, officeCount).mapToObj(id -> encodeRow(id, 0)).toList());
+        commitNext(mirror);
+    }
+
+    private void upsertRow(Entity entity, long id, long... references) {
+        mirror.upsertRow(entity.ordinal(), encodeRow(id, 0, references));
+    }
+
+    private void commitAndRelease() {
+        commitNext(mirror);
+        mirror.releaseHorizons(
+                mirror.getPosition().horizon(), mirror.getPosition().horizon());
+    }
+
+    private int countRows(Entity entity, int slot) {
+        AtomicInteger rowCount = new AtomicInteger();
+        mirror.scanRows(entity.ordinal(), 0, Integer.MAX_VALUE, slot, -1, (_, _) -> rowCount.incrementAndGet());
+        return rowCount.get();
+    }
+}
