@@ -19,7 +19,7 @@ public final class TlsClient {
     public static final String PROTOCOL = "TLSv1.3";
 
     /** Only the C2 compiler uses AES instructions. Without it ChaCha20 is over 3 times faster (journal/tls.md). */
-    private static final String CIPHER_SUITE = "TLS_CHACHA20_POLY1305_SHA256";
+    public static final String CIPHER_SUITE = "TLS_CHACHA20_POLY1305_SHA256";
 
     private final SSLContext context;
     private final SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Promise;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,6 +88,7 @@ final class CertificateSelector {
                 return SslContextBuilder.forServer(identity.decodePrivateKey(), identity.decodeCertificate())
                         .sslProvider(SslProvider.JDK)
                         .protocols(TlsClient.PROTOCOL)
+                        .ciphers(List.of(TlsClient.CIPHER_SUITE))
                         .build();
             } catch (GeneralSecurityException | SSLException e) {
                 throw new IllegalStateException("cannot load TLS certificate " + fingerprint, e);
