@@ -1,0 +1,7 @@
+package dev.slicerelay.testkit;
+
+/** The kinds of office database. */
+public enum DatabaseKind {
+    SQLITE,
+    POSTGRESQL
+}

@@ -1,0 +1,108 @@
+package dev.slicerelay.testkit.oracle;
+
+import dev.slicerelay.testkit.Queries;
+import java.math.BigDecimal;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
+
+/**
+ * Formats the rows of one query as single lines that are equal exactly when the rows are, in PostgreSQL or SQLite:
+ * {@code table column=value ...}, with the columns sorted by name.
+ *
+ * <p>A PostgreSQL value is first converted to the storage class and form that the manual gives for SQLite, so a wrong
+ * storage class is a difference too. Trailing zeros of a decimal fraction are ignored, as numeric equality does.
+ */
+public final class CanonicalRowFormatter {
+    private static final int MAX_DOUBLE_PRECISION = 15;
+    private static final Pattern PADDED_DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
+    private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:.]+)(\\+00)?");
+
+    private final String tableName;
+    private final int firstColumnIndex;
+    private final SortedMap<String, Integer> columnIndexes = new TreeMap<>();
+
+    /** Creates a formatter of the result columns from {@code firstColumnIndex} (1-based) on. */
+    public CanonicalRowFormatter(String tableName, int firstColumnIndex) {
+        this.tableName = tableName;
+        this.firstColumnIndex = firstColumnIndex;
+    }
+
+    /** Returns a 64-bit hash of {@code row}. The sum over a set of rows is that set's digest. */
+    public static long hashRow(String row) {
+        long hash = row.length();
+        for (int index = 0; index < row.length(); index++) {
+            hash = (hash ^ row.charAt(index)) * 0x9E3779B97F4A7C15L;
+            hash ^= hash >>> 32;
+        }
+        return new SplittableRandom(hash).nextLong();
+    }
+
+    /** Formats the current row of {@code result}. A PostgreSQL session must have the time zone UTC. */
+    public String formatRow(ResultSet result) throws SQLException {
+        if (columnIndexes.isEmpty()) {
+            ResultSetMetaData metadata = result.getMetaData();
+            for (int index = firstColumnIndex; index <= metadata.getColumnCount(); index++) {
+                columnIndexes.put(metadata.getColumnLabel(index), index);
+            }
+        }
+        StringBuilder row = new StringBuilder(tableName);
+        for (Map.Entry<String, Integer> column : columnIndexes.entrySet()) {
+            Object value = result instanceof PgResultSet postgresResult
+                    ? convertValue(postgresResult, column.getValue())
+                    : result.getObject(column.getValue());
+            row.append(' ').append(column.getKey()).append('=').append(formatValue(value));
+        }
+        return row.toString();
+    }
+
+    private static @Nullable Object convertValue(PgResultSet result, int index) throws SQLException {
+        String text = result.getString(index);
+        if (text == null || text.equals("NaN")) {
+            return text;
+        }
+        return switch (result.getColumnOID(index)) {
+            case Oid.INT2, Oid.INT4, Oid.INT8 -> Long.valueOf(text);
+            case Oid.BOOL -> text.equals("t") ? 1 : 0;
+            case Oid.FLOAT4, Oid.FLOAT8 -> Double.valueOf(text);
+            case Oid.NUMERIC -> {
+                int precision = result.getMetaData().getPrecision(index);
+                yield precision > 0 && precision <= MAX_DOUBLE_PRECISION ? new BigDecimal(text) : text;
+            }
+            case Oid.BYTEA -> result.getBytes(index);
+            case Oid.TIMESTAMP, Oid.TIMESTAMPTZ -> {
+                Matcher parts = ISO_TIMESTAMP.matcher(text);
+                yield parts.matches()
+                        ? parts.group(1) + "T" + parts.group(2) + (parts.group(3) == null ? "" : "+00:00")
+                        : text;
+            }
+            default -> text;
+        };
+    }
+
+    private static String formatValue(@Nullable Object value) {
+        return switch (value) {
+            case null -> "NULL";
+            case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
+            case BigDecimal decimal -> decimal.stripTrailingZeros().toPlainString();
+            case Double number when Double.isFinite(number) -> formatValue(BigDecimal.valueOf(number));
+            case String text
+            when text.endsWith("0") && PADDED_DECIMAL.matcher(text).matches() ->
+                "'" + text.replaceFirst("\\.?0+$", "") + "'";
+            case String text ->
+                Queries.quoteLiteral(
+                        text.replace("\\", "\\\\").replace("\n", "\\n").replace("\r", "\\r"));
+            default -> value.toString();
+        };
+    }
+}

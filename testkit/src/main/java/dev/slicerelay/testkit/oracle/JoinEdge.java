@@ -1,0 +1,18 @@
+package dev.slicerelay.testkit.oracle;
+
+/**
+ * A foreign key, followed in one direction.
+ *
+ * @param joinCondition SQL over the aliases {@code parent} and {@code child}
+ * @param predicate SQL that a row of {@code to} must satisfy
+ */
+record JoinEdge(Relation from, Relation to, boolean leadsToParent, String joinCondition, String predicate) {
+    /** Returns a query for the pairs of {@link TupleId}s (from, to) whose first row satisfies {@code fromPredicate}. */
+    String formatQuery(String fromPredicate) {
+        String fromAlias = leadsToParent ? "child" : "parent";
+        String toAlias = leadsToParent ? "parent" : "child";
+        return "SELECT " + fromAlias + ".tableoid, " + fromAlias + ".ctid, " + toAlias + ".tableoid, " + toAlias
+                + ".ctid FROM " + from.formatSubquery(fromPredicate, fromAlias) + " JOIN "
+                + to.formatSubquery(predicate, toAlias) + " ON " + joinCondition;
+    }
+}

@@ -1,0 +1,178 @@
+package dev.slicerelay.testkit.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.testkit.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+
+/** A rules file, resolved against the source's catalog into SQL fragments. PostgreSQL evaluates every predicate. */
+public final class ResolvedRules {
+    private static final String REFERENCES_QUERY = Queries.loadResource(ResolvedRules.class, "read-references.sql");
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private final List<Relation> catalog;
+    private final Map<JoinEdge, List<String>> referencingColumns = new LinkedHashMap<>();
+    private final List<RootRule> rootRules = new ArrayList<>();
+    private final List<JoinEdge> selectingEdges = new ArrayList<>();
+    private final Map<Relation, List<String>> replicatedColumns = new LinkedHashMap<>();
+    private final String officeQuery;
+
+    /**
+     * Resolves {@code rulesText} against the catalog that {@code connection} sees.
+     *
+     * @throws IllegalArgumentException if a name or a foreign key of the rules is missing or ambiguous
+     */
+    public ResolvedRules(Connection connection, String rulesText) throws SQLException {
+        JsonNode document = parseYaml(rulesText);
+        catalog = Relation.readAll(connection);
+        readReferences(connection);
+        Relation offices = findRelation(document.path("offices").asText());
+        officeQuery = "SELECT "
+                + Queries.quoteIdentifier(offices.keyColumnNames().getFirst()) + " AS id FROM " + offices.sqlName();
+        document.path("rules").forEach(this::addRule);
+        for (Map.Entry<String, JsonNode> table : document.path("tables").properties()) {
+            Relation relation = findRelation(table.getKey());
+            replicatedColumns
+                    .getOrDefault(relation, new ArrayList<>())
+                    .removeAll(findColumns(relation, table.getValue().path("exclude_columns")));
+        }
+    }
+
+    public static JsonNode parseYaml(String text) {
+        return MAPPER.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(text));
+    }
+
+    /** Returns a query for the id of every office. */
+    String getOfficeQuery() {
+        return officeQuery;
+    }
+
+    List<RootRule> getRootRules() {
+        return rootRules;
+    }
+
+    List<JoinEdge> getSelectingEdges() {
+        return selectingEdges;
+    }
+
+    /** Returns every foreign key, from child to parent. */
+    Set<JoinEdge> getReferenceEdges() {
+        return referencingColumns.keySet();
+    }
+
+    /** Returns the tables that a rule or a reference reaches. */
+    Set<Relation> getReplicatedRelations() {
+        return replicatedColumns.keySet();
+    }
+
+    /** Returns the replicated columns of {@code relation}, qualified by the alias {@code t}. */
+    String formatSelectList(Relation relation) {
+        return requireNonNull(replicatedColumns.get(relation)).stream()
+                .map(name -> "t." + Queries.quoteIdentifier(name) + " AS " + Queries.quoteIdentifier(name))
+                .collect(Collectors.joining(", "));
+    }
+
+    private void readReferences(Connection connection) throws SQLException {
+        Map<Long, Relation> relationsByOid =
+                catalog.stream().collect(Collectors.toMap(Relation::oid, relation -> relation));
+        Queries.forEachRow(connection, REFERENCES_QUERY, result -> {
+            Relation child = relationsByOid.get(result.getLong("child_oid"));
+            Relation parent = relationsByOid.get(result.getLong("parent_oid"));
+            if (child != null && parent != null) {
+                referencingColumns.put(
+                        new JoinEdge(child, parent, true, result.getString("join_condition"), "true"),
+                        Queries.getStringList(result, "child_column_names"));
+            }
+        });
+    }
+
+    private void addRule(JsonNode rule) {
+        Relation relation = findRelation(rule.path("table").asText());
+        String predicate = rule.path("where").asText("true");
+        markReplicated(relation);
+        if (rule.has("child_of")) {
+            Relation parent = findRelation(rule.path("child_of").asText());
+            selectingEdges.add(
+                    new JoinEdge(parent, relation, false, findJoinCondition(relation, parent, rule), predicate));
+        } else if (rule.has("parent_of")) {
+            Relation child = findRelation(rule.path("parent_of").asText());
+            selectingEdges.add(
+                    new JoinEdge(child, relation, true, findJoinCondition(child, relation, rule), predicate));
+        } else {
+            String condition = rule.has("office_column")
+                    ? "office.id = t."
+                            + Queries.quoteIdentifier(findColumn(
+                                    relation, rule.path("office_column").asText()))
+                    : "true";
+            rootRules.add(new RootRule(
+                    relation,
+                    "SELECT t.tableoid, t.ctid, office.id::text AS office_id FROM "
+                            + relation.formatSubquery(predicate, "t") + " JOIN (" + officeQuery + ") office ON "
+                            + condition));
+        }
+    }
+
+    private void markReplicated(Relation relation) {
+        if (replicatedColumns.putIfAbsent(relation, new ArrayList<>(relation.columnNames())) == null) {
+            getReferenceEdges().stream()
+                    .filter(edge -> edge.from().equals(relation))
+                    .forEach(edge -> markReplicated(edge.to()));
+        }
+    }
+
+    private String findJoinCondition(Relation child, Relation parent, JsonNode rule) {
+        Set<String> via = findColumns(child, rule.path("via"));
+        List<String> conditions = new ArrayList<>();
+        referencingColumns.forEach((edge, columns) -> {
+            if (edge.from().equals(child)
+                    && edge.to().equals(parent)
+                    && (via.isEmpty() || via.equals(Set.copyOf(columns)))) {
+                conditions.add(edge.joinCondition());
+            }
+        });
+        return getOnlyMatch(conditions, "the foreign key of rule " + rule);
+    }
+
+    private Relation findRelation(String name) {
+        return findByName(catalog, Relation::name, name.replaceFirst("^public\\.", ""));
+    }
+
+    private static Set<String> findColumns(Relation relation, JsonNode names) {
+        return names.valueStream()
+                .map(name -> findColumn(relation, name.asText()))
+                .collect(Collectors.toSet());
+    }
+
+    private static String findColumn(Relation relation, String name) {
+        return findByName(relation.columnNames(), Function.identity(), name);
+    }
+
+    private static <T> T findByName(List<T> candidates, Function<T, String> getName, String name) {
+        List<T> matches = candidates.stream()
+                .filter(candidate -> getName.apply(candidate).equalsIgnoreCase(name))
+                .toList();
+        return matches.stream()
+                .filter(candidate -> getName.apply(candidate).equals(name))
+                .findFirst()
+                .orElseGet(() -> getOnlyMatch(matches, "the name " + name));
+    }
+
+    private static <T> T getOnlyMatch(List<T> matches, String description) {
+        if (matches.size() != 1) {
+            throw new IllegalArgumentException("Expected 1 match for " + description + ", found " + matches.size());
+        }
+        return matches.getFirst();
+    }
+}
