@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import java.nio.charset.StandardCharsets;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -51,7 +53,10 @@ public record Token(String officeId, long installationId, String secret, String 
     /** Reads a token file, or throws {@link ConfigurationException}. */
     public static Token readFile(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
-            return parse(new String(input.readNBytes(MessageCodec.MAX_OPENING_FRAME_BYTES), UTF_8));
+            byte[] bytes = input.readNBytes(MessageCodec.MAX_OPENING_FRAME_BYTES);
+// Windows PowerShell redirects output as UTF-16, whose byte order mark starts with 0xFE or 0xFF.
+boolean utf16 = bytes.length > 0 && Byte.toUnsignedInt(bytes[0]) >= 0xFE;
+return parse(new String(bytes, utf16 ? StandardCharsets.UTF_16 : UTF_8).replace("\uFEFF", ""));
         } catch (IOException e) {
             throw new ConfigurationException("cannot read token file " + file + ": " + e, e);
         } catch (ConfigurationException e) {

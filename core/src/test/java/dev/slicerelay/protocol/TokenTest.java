@@ -1,5 +1,9 @@
 package dev.slicerelay.protocol;
 
+import java.nio.charset.Charset;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,8 +24,15 @@ class TokenTest {
         assertThat(Token.parse(TOKEN.formatLine() + "\r\n")).isEqualTo(TOKEN);
     }
 
-    @Test
-    void omitsSecretFromErrorsAndToString() {
+    @ParameterizedTest
+@ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+void readsFileWithByteOrderMark(Charset charset, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("token"), "\uFEFF" + TOKEN.formatLine() + "\r\n", charset);
+    assertThat(Token.readFile(file)).isEqualTo(TOKEN);
+}
+
+@Test
+void omitsSecretFromErrorsAndToString() {
         assertThat(TOKEN.toString()).doesNotContain("abab");
         assertThatThrownBy(() -> Token.parse(TOKEN.formatLine() + "0"))
                 .isInstanceOf(ConfigurationException.class)

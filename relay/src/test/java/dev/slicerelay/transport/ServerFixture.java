@@ -1,0 +1,179 @@
+package dev.slicerelay.transport;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.slicerelay.security.Authenticator;
+import java.io.Closeable;
+import dev.slicerelay.model.Column;
+import java.time.Duration;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.FrameSocket;
+import java.io.IOException;
+import dev.slicerelay.delivery.Link;
+import java.util.List;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.model.Position;
+import java.sql.SQLException;
+import dev.slicerelay.security.SecurityStore;
+import dev.slicerelay.delivery.SessionAcceptor;
+import java.net.Socket;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.TlsClient;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.model.ValueKind;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+
+/** A real listener and authenticator on a source with offices 1 and 2. Its sessions echo each message. */
+final class ServerFixture implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(20);
+    static final int TIMEOUT_MILLIS = Math.toIntExact(TIMEOUT.toMillis());
+    static final OfficeReport REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
+    static final Table OFFICES = new Table(
+            1,
+            "public",
+            "branch",
+            List.of(new Column(1, "id", ValueKind.INTEGER, 0, "integer", true)),
+            List.of(0),
+            List.of(),
+            List.of());
+
+    final Database database;
+    final SecurityStore security;
+    final TokenStore tokens;
+    final AtomicInteger openSessionCount = new AtomicInteger();
+    volatile boolean ready = true;
+    volatile AdminHandler adminHandler = (json, parts) -> parts.accept(json);
+
+    private final Source source;
+    private final Authenticator authenticator;
+    private final RelayServer server;
+    private final List<Closeable> clients = new ArrayList<>();
+
+    ServerFixture() throws SQLException {
+        this(new PendingConnections(1_000, Duration.ofMinutes(1)));
+    }
+
+    ServerFixture(PendingConnections pending) throws SQLException {
+        database = PostgresServer.getShared().createDatabase();
+        database.execute("CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1), (2);"
+                + " CREATE SCHEMA slicerelay; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
+        database.execute(SecurityStore.getInstallScript());
+        source = Source.open(database.getTarget());
+        security = new SecurityStore(source);
+        security.initialize();
+        tokens = new TokenStore(source);
+        authenticator = Authenticator.start(source);
+        server = new RelayServer(
+                new Endpoint("127.0.0.1", 0),
+                new ConnectionHandler.Services(
+                        authenticator,
+                        new EchoAcceptor(),
+                        (json, parts) -> adminHandler.handleRequest(json, parts),
+                        pending));
+    }
+
+    Endpoint getEndpoint() {
+        return new Endpoint("127.0.0.1", server.getPort());
+    }
+
+    Token createToken(String officeId) throws SQLException {
+        return tokens.createToken(OFFICES, officeId);
+    }
+
+    Socket openTcpConnection() throws IOException {
+        Socket socket = new Socket();
+        clients.add(socket);
+        socket.connect(getEndpoint().resolveAddress());
+        socket.setSoTimeout(TIMEOUT_MILLIS);
+        return socket;
+    }
+
+    FrameSocket openTlsConnection(String fingerprint) throws IOException {
+        FrameSocket socket = new TlsClient(fingerprint).connect(getEndpoint(), TIMEOUT_MILLIS);
+        clients.add(socket::close);
+        return socket;
+    }
+
+    FrameSocket sendHello(Token token) throws IOException {
+        FrameSocket socket = openTlsConnection(token.fingerprint());
+        socket.writeMessage(new Message.Hello(token.officeId(), token.getSecretBytes(), REPORT, 0, 0, 0));
+        return socket;
+    }
+
+    FrameSocket openSession(Token token) throws IOException {
+        FrameSocket socket = sendHello(token);
+        assertThat(socket.readMessage(TIMEOUT_MILLIS)).isInstanceOf(Message.Welcome.class);
+        return socket;
+    }
+
+    static void assertSessionOpen(FrameSocket socket) throws IOException {
+        socket.writeMessage(new Message.Status(REPORT));
+        assertThat(socket.readMessage(TIMEOUT_MILLIS)).isEqualTo(new Message.Status(REPORT));
+    }
+
+    /** Asserts that the relay sends a rejection and nothing else, and returns its detail. */
+    static String assertRejected(FrameSocket socket, Message.Rejection.Reason reason) throws IOException {
+        Message.Rejection rejection = (Message.Rejection) socket.readMessage(TIMEOUT_MILLIS);
+        assertThat(rejection.reason()).isEqualTo(reason);
+        assertThatThrownBy(() -> socket.pollMessage(TIMEOUT_MILLIS)).isInstanceOf(IOException.class);
+        return rejection.detail();
+    }
+
+    /** Connects again after {@code UNAVAILABLE}, as an office does: that is the answer while the source is slow. */
+    void assertUnauthorized(Token token) throws IOException {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        Message.Rejection rejection;
+        do {
+            rejection = (Message.Rejection) sendHello(token).readMessage(TIMEOUT_MILLIS);
+        } while (rejection.reason() == Message.Rejection.Reason.UNAVAILABLE && System.nanoTime() - deadlineNanos < 0);
+        assertThat(rejection.reason()).isEqualTo(Message.Rejection.Reason.UNAUTHORIZED);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Closeable client : clients) {
+            client.close();
+        }
+        server.close();
+        authenticator.close();
+        source.close();
+    }
+
+    private final class EchoAcceptor implements SessionAcceptor {
+        @Override
+        public boolean isReady() {
+            return ready;
+        }
+
+        @Override
+        public Link.Listener openSession(Message.Hello hello, Link link) {
+            openSessionCount.incrementAndGet();
+            Link.Listener session = new EchoSession(link, openSessionCount);
+            session.onMessage(new Message.Welcome(null));
+            return session;
+        }
+    }
+
+    private record EchoSession(Link link, AtomicInteger openSessionCount) implements Link.Listener {
+        @Override
+        public void onMessage(Message message) {
+            link.send(message);
+            link.flush();
+        }
+
+        @Override
+        public void onWritable() {}
+
+        @Override
+        public void onClosed() {
+            openSessionCount.decrementAndGet();
+        }
+    }
+}
