@@ -1,7 +1,5 @@
 package dev.slicerelay.protocol;
 
-import java.nio.charset.StandardCharsets;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import java.io.InputStream;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -54,9 +53,9 @@ public record Token(String officeId, long installationId, String secret, String 
     public static Token readFile(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] bytes = input.readNBytes(MessageCodec.MAX_OPENING_FRAME_BYTES);
-// Windows PowerShell redirects output as UTF-16, whose byte order mark starts with 0xFE or 0xFF.
-boolean utf16 = bytes.length > 0 && Byte.toUnsignedInt(bytes[0]) >= 0xFE;
-return parse(new String(bytes, utf16 ? StandardCharsets.UTF_16 : UTF_8).replace("\uFEFF", ""));
+            // Windows PowerShell redirects output as UTF-16, whose byte order mark starts with 0xFE or 0xFF.
+            boolean utf16 = bytes.length > 0 && Byte.toUnsignedInt(bytes[0]) >= 0xFE;
+            return parse(new String(bytes, utf16 ? StandardCharsets.UTF_16 : UTF_8).replace("\uFEFF", ""));
         } catch (IOException e) {
             throw new ConfigurationException("cannot read token file " + file + ": " + e, e);
         } catch (ConfigurationException e) {

@@ -84,7 +84,7 @@ final class ConnectionLoop {
             return true;
         } catch (IOException e) {
             logFailure("Lost the connection to relay " + relay + ": " + e.getMessage());
-            if (getMonotonicMillis() - startMillis >= STABLE_CONNECTION_MILLIS) {
+            if (isStable(startMillis)) {
                 failureCount = 0;
             } else if (failureCount > 0 && !session.hasResumableWork()) {
                 avoidRelay(relay);
@@ -93,7 +93,11 @@ final class ConnectionLoop {
             if (e.getReason() == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
                 throw e;
             }
-            logFailure("A relay rejected the session (" + e.getReason() + "), will retry: " + e.getMessage());
+            logFailure(
+                    "Relay " + relay + " rejected the session (" + e.getReason() + "), will retry: " + e.getMessage());
+            if (isStable(startMillis)) {
+                failureCount = 0;
+            }
             avoidRelay(relay);
         } catch (MalformedDataException e) {
             logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
@@ -178,6 +182,10 @@ final class ConnectionLoop {
                 logLocalFailure(e);
             }
         }
+    }
+
+    private static boolean isStable(long connectedMillis) {
+        return getMonotonicMillis() - connectedMillis >= STABLE_CONNECTION_MILLIS;
     }
 
     private boolean isRunning() {

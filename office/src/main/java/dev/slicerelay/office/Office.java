@@ -131,7 +131,10 @@ public final class Office implements AutoCloseable {
                 database,
                 new Spool(spoolDirectory, SPOOL_MEMORY_BYTES),
                 new OfficeSession.Environment(
-                        ConnectionLoop::getMonotonicMillis, InstantSource.system(), inspectionExecutor),
+                        ConnectionLoop::getMonotonicMillis,
+                        InstantSource.system(),
+                        inspectionExecutor,
+                        Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start),
                 new SessionListener());
         try (database;
                 inspectionExecutor;

@@ -32,6 +32,11 @@ public final class OfficeSession implements AutoCloseable {
     private static final long RETRY_INTERVAL_MILLIS = 5_000;
     private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
 
+    /** A {@link StreamingApply} releases the write lock after this long without a message, or without a chunk. */
+    private static final long STREAMING_MESSAGE_TIMEOUT_MILLIS = 2_000;
+
+    private static final long STREAMING_CHUNK_TIMEOUT_MILLIS = 10_000;
+
     private final OfficeDatabase database;
     private final Spool spool;
     private final Environment environment;
@@ -41,7 +46,10 @@ public final class OfficeSession implements AutoCloseable {
     private @Nullable Welcomed welcomed;
     private @Nullable Transfer transfer;
     private @Nullable Inspector inspector;
-    private boolean receiving;
+    private @Nullable Reception reception;
+    private @Nullable StreamingApply streaming;
+    private long lastMessageMillis;
+    private long lastChunkMillis;
     private boolean retrying;
     private long nextReportMillis;
     private long nextRetryMillis;
@@ -55,8 +63,18 @@ public final class OfficeSession implements AutoCloseable {
      *
      * @param wallClock only stamps {@link AppliedDelivery}
      * @param inspectionExecutor runs tasks one at a time, in order
+     * @param applyExecutor runs a blocking task on another thread; if null, only complete deliveries are applied
      */
-    public record Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor inspectionExecutor) {}
+    public record Environment(
+            LongSupplier monotonicMillis,
+            InstantSource wallClock,
+            Executor inspectionExecutor,
+            @Nullable Executor applyExecutor) {
+        /** Creates an environment for a single thread, as in a simulation. */
+        public Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor inspectionExecutor) {
+            this(monotonicMillis, wallClock, inspectionExecutor, null);
+        }
+    }
 
     /** Receives the session's events, on the thread that drives it. */
     public interface Listener {
@@ -70,6 +88,15 @@ public final class OfficeSession implements AutoCloseable {
 
     /** The delivery in the spool. An {@code id} of 0 cannot resume. */
     private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
+
+    /** The part of a transfer that arrives on the current connection, after {@code startRowCount} spooled rows. */
+    private record Reception(Message.Begin begin, long startMillis, long startRowCount) {
+        long estimateRemainingMillis(long nowMillis, long rowCount) {
+            return (nowMillis - startMillis)
+                    * (begin.expectedRowCount() - rowCount)
+                    / Math.max(1, rowCount - startRowCount);
+        }
+    }
 
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
@@ -100,6 +127,7 @@ public final class OfficeSession implements AutoCloseable {
         }
         try {
             dispatchMessage(message);
+            lastMessageMillis = getNowMillis();
         } catch (RuntimeException e) {
             // After the first database failure, such as a lock timeout, a large transfer need not cross the link again.
             if (!(e instanceof OfficeDatabaseException) || !error.isEmpty()) {
@@ -114,7 +142,8 @@ public final class OfficeSession implements AutoCloseable {
     public void onDisconnected() {
         link = null;
         welcomed = null;
-        receiving = false;
+        reception = null;
+        cancelStreaming();
         endInspection();
         if (transfer != null && transfer.id() == 0) {
             discardTransfer();
@@ -124,7 +153,13 @@ public final class OfficeSession implements AutoCloseable {
     /** Runs the retries and reports that are due, connected or not. Returns the milliseconds until the next call. */
     public int runTimers() {
         long nowMillis = getNowMillis();
-        if (retrying ? !receiving || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
+        if (streaming != null
+                && nowMillis - lastMessageMillis < STREAMING_MESSAGE_TIMEOUT_MILLIS
+                && nowMillis - lastChunkMillis < STREAMING_CHUNK_TIMEOUT_MILLIS) {
+            return TIMER_INTERVAL_MILLIS;
+        }
+        cancelStreaming();
+        if (retrying ? reception == null || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
             runRetryStep();
         }
         if (welcomed == null) {
@@ -132,7 +167,7 @@ public final class OfficeSession implements AutoCloseable {
         }
         if (nowMillis >= nextReportMillis) {
             sendStatusIfChanged();
-        } else if (welcomed.exceptions().isSending() && !receiving) {
+        } else if (welcomed.exceptions().isSending() && reception == null) {
             welcomed.exceptions().sendChanges(report, nowMillis);
         }
         return retrying || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
@@ -140,7 +175,7 @@ public final class OfficeSession implements AutoCloseable {
 
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
-        return welcomed != null && !receiving && !hasResumableWork();
+        return welcomed != null && reception == null && !hasResumableWork();
     }
 
     /** Returns whether a change of relay would lose the progress of a transfer or an inspection. */
@@ -166,12 +201,15 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Welcome welcome when welcomed == null -> acceptWelcome(welcome);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
-            when receiving
-                    && chunk.table() < requireWelcomed().schema().tables().size() -> spool.addChunk(chunk);
-            case Message.Commit commit when receiving -> commitDelivery(requireNonNull(transfer), commit.to());
+            when reception != null
+                    && chunk.table() < requireWelcomed().schema().tables().size() ->
+                receiveChunk(requireNonNull(reception), chunk);
+            case Message.Commit commit when reception != null -> commitDelivery(requireNonNull(transfer), commit.to());
             case Message.RetryParked _ -> {
                 nextRetryMillis = getNowMillis();
-                runRetryStep();
+                if (streaming == null) {
+                    runRetryStep();
+                }
             }
             case Message.InventoryRequest request -> submitQuery(request);
             case Message.EndInspection end -> {
@@ -200,6 +238,7 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException(
                     "a delivery starts at " + begin.from() + ", expected " + report.position());
         }
+        cancelStreaming();
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
             transfer = new Transfer(
@@ -213,7 +252,29 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException(
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }
-        receiving = true;
+        reception = new Reception(begin, getNowMillis(), spool.getRowCount());
+    }
+
+    private void receiveChunk(Reception current, Message.Chunk chunk) {
+        spool.addChunk(chunk);
+        lastChunkMillis = getNowMillis();
+        Executor executor = environment.applyExecutor();
+        if (streaming != null) {
+            streaming.onChunkSpooled();
+        } else if (executor != null && spool.isOnDisk()) {
+            long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
+            if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
+                streaming = StreamingApply.start(
+                        executor, database, requireWelcomed().schema(), current.begin(), spool);
+            }
+        }
+    }
+
+    private void cancelStreaming() {
+        if (streaming != null) {
+            streaming.cancelDelivery();
+            streaming = null;
+        }
     }
 
     private void commitDelivery(Transfer completed, Position to) {
@@ -221,7 +282,9 @@ public final class OfficeSession implements AutoCloseable {
         if (to.epoch() == from.epoch() && to.horizon() < from.horizon()) {
             throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
         }
-        database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+        if (streaming == null || !streaming.commitDelivery(to)) {
+            database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+        }
         AppliedDelivery delivery = new AppliedDelivery(
                 to,
                 spool.getTableNames(completed.schema()),
@@ -238,7 +301,8 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     private void discardTransfer() {
-        receiving = false;
+        cancelStreaming();
+        reception = null;
         transfer = null;
         spool.clear();
     }
@@ -246,6 +310,7 @@ public final class OfficeSession implements AutoCloseable {
     private void submitQuery(Message.InventoryRequest request) {
         if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
             endInspection();
+            cancelStreaming();
             Welcomed connection = requireWelcomed();
             inspector = new Inspector(
                     request.inspectionId(),

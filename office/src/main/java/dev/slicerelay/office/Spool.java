@@ -49,6 +49,11 @@ public final class Spool implements Iterable<Chunk> {
         }
     }
 
+    /** Returns whether the chunks are in the file. Another thread may then iterate over them while more are added. */
+    boolean isOnDisk() {
+        return file != null;
+    }
+
     int getChunkCount() {
         return chunkCount;
     }

@@ -26,7 +26,8 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
 
     private final Path directory;
     private final FileChannel channel;
-    private long size;
+    /** One thread appends, while another may read the chunks that are complete. */
+    private volatile long size;
 
     SpoolFile(Path directory) {
         this.directory = directory;
@@ -73,10 +74,11 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
     }
 
     private void appendBytes(byte[] bytes) throws IOException {
+        long start = size;
         for (int offset = 0; offset < bytes.length; ) {
-            offset += channel.write(wrapSlice(bytes, offset), size + offset);
+            offset += channel.write(wrapSlice(bytes, offset), start + offset);
         }
-        size += bytes.length;
+        size = start + bytes.length;
     }
 
     private UncheckedIOException wrapException(IOException cause) {

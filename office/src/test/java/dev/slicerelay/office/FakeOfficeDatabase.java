@@ -22,6 +22,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     @Nullable
     RuntimeException failure;
 
+    int transactionCount;
     int retryCount;
     int remainingRetryStepCount;
     int openInspectionCount;
@@ -56,7 +57,10 @@ final class FakeOfficeDatabase implements OfficeDatabase {
             Iterable<Message.Chunk> chunks,
             long expectedRowCount) {
         throwFailure();
-        chunks.forEach(appliedChunks::add);
+        transactionCount++;
+        List<Message.Chunk> uncommitted = new ArrayList<>();
+        chunks.forEach(uncommitted::add);
+        appliedChunks.addAll(uncommitted);
         schema = newSchema;
         position = to.get();
     }

@@ -16,6 +16,7 @@ import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.Token;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,17 +45,28 @@ class OfficeSessionTest {
     private static final Position FIRST = new Position(7, 10, 0);
     private static final Message.Chunk INSERTS = new Message.Chunk(0, Operation.INSERT, null, 2, new byte[3]);
     private static final Message.Chunk DELETES = new Message.Chunk(0, Operation.DELETE, null, 1, new byte[4]);
+    private static final int SPOOL_MEMORY_BYTES = 1024;
+    private static final Message.Chunk LARGE_INSERTS =
+            new Message.Chunk(0, Operation.INSERT, null, 1, new byte[SPOOL_MEMORY_BYTES]);
     private static final InventoryQuery QUERY =
             new InventoryQuery(List.of(new InventoryQuery.Scope(0, 0, new int[1], 0)));
+
+    @TempDir
+    static Path spoolDirectory;
 
     private final FakeOfficeDatabase database = new FakeOfficeDatabase();
     private final Queue<Runnable> inspectionTasks = new ArrayDeque<>();
     private final Recorder recorder = new Recorder();
+    private final List<Thread> applyThreads = new ArrayList<>();
     private long nowMillis;
     private final OfficeSession session = new OfficeSession(
             database,
-            new Spool(Path.of("unused"), Long.MAX_VALUE),
-            new OfficeSession.Environment(() -> nowMillis, () -> Instant.ofEpochMilli(nowMillis), inspectionTasks::add),
+            new Spool(spoolDirectory, SPOOL_MEMORY_BYTES),
+            new OfficeSession.Environment(
+                    () -> nowMillis,
+                    () -> Instant.ofEpochMilli(nowMillis),
+                    inspectionTasks::add,
+                    task -> applyThreads.add(Thread.ofPlatform().daemon().start(task))),
             recorder);
 
     @Test
@@ -81,6 +94,42 @@ class OfficeSessionTest {
         reconnectSession();
         receiveMessages(new Message.Begin(Position.NONE, 6, 0, 1), DELETES, new Message.Commit(FIRST));
         assertThat(database.appliedChunks).containsExactly(DELETES);
+    }
+
+    @Test
+    void startsTransactionNearEndOfSlowTransferAndCommitsItOnce() {
+        startStreaming();
+        receiveMessages(new Message.RetryParked());
+        receiveChunkEachSecond(4);
+        assertThat(database.retryCount).isZero();
+        assertThat(database.position).isEqualTo(Position.NONE);
+        receiveMessages(new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).hasSize(10);
+        assertThat(database.transactionCount).isOne();
+        assertThat(recorder.sent).endsWith(new Message.Ack(database.getReport()));
+        advanceClock(1);
+        assertThat(database.retryCount).isOne();
+    }
+
+    @Test
+    void rollsBackWhileLinkIsSilentAndAppliesSpoolLater() throws InterruptedException {
+        startStreaming();
+        advanceClock(3_000);
+        assertThat(applyThreads.getFirst().join(Duration.ofSeconds(30))).isTrue();
+        assertThat(database.appliedChunks).isEmpty();
+        receiveChunkEachSecond(4);
+        receiveMessages(new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).hasSize(10);
+    }
+
+    @Test
+    void rollsBackOnDisconnectAndKeepsSpool() {
+        startStreaming();
+        assertThat(reconnectSession().spooledChunkCount()).isEqualTo(6);
+        assertThat(database.appliedChunks).isEmpty();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 6, 6), new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).hasSize(6);
+        assertThat(database.transactionCount).isEqualTo(2);
     }
 
     static List<List<Message>> listInvalidSequences() {
@@ -215,6 +264,24 @@ class OfficeSessionTest {
         session.onConnected(recorder, "1", new byte[Token.SECRET_BYTES]);
         receiveMessages(new Message.Heartbeat(true), new Message.Welcome(SCHEMA));
         return (Message.Hello) recorder.sent.getFirst();
+    }
+
+    /** Receives 6 of 10 chunks, the last of which starts the transaction. */
+    private void startStreaming() {
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 0, 10));
+        receiveChunkEachSecond(5);
+        assertThat(applyThreads).isEmpty();
+        receiveChunkEachSecond(1);
+        assertThat(applyThreads).hasSize(1);
+        database.retryCount = 0;
+    }
+
+    private void receiveChunkEachSecond(int chunkCount) {
+        for (int index = 0; index < chunkCount; index++) {
+            advanceClock(1_000);
+            receiveMessages(LARGE_INSERTS);
+        }
     }
 
     private void receiveMessages(Message... messages) {

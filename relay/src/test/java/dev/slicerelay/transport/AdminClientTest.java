@@ -1,25 +1,25 @@
 package dev.slicerelay.transport;
 
-import java.util.ArrayList;
-import dev.slicerelay.model.ConfigurationException;
-import java.util.function.Consumer;
-import java.util.concurrent.CountDownLatch;
-import dev.slicerelay.protocol.FrameSocket;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.slicerelay.protocol.Message;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import dev.slicerelay.protocol.Token;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Token;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
     @AutoClose
@@ -31,8 +31,9 @@ class AdminClientTest {
 
     @Test
     void streamsAnswerLargerThanSocketBuffers() throws IOException {
-        List<String> expected =
-                IntStream.range(0, 200).mapToObj(index -> index + "é".repeat(50_000)).toList();
+        List<String> expected = IntStream.range(0, 200)
+                .mapToObj(index -> index + "é".repeat(50_000))
+                .toList();
         relay.adminHandler = (_, parts) -> expected.forEach(parts);
         assertThat(sendRequest(client, "{}")).isEqualTo(expected);
     }
@@ -60,15 +61,18 @@ class AdminClientTest {
         Consumer<String> failingConsumer = _ -> {
             throw new IllegalStateException("closed output");
         };
-        assertThatThrownBy(() -> client.sendRequest(relay.getEndpoint(), "{}", failingConsumer)).hasMessage("closed output");
-        assertThat(cancelled.await(ServerFixture.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)).isTrue();
+        assertThatThrownBy(() -> client.sendRequest(relay.getEndpoint(), "{}", failingConsumer))
+                .hasMessage("closed output");
+        assertThat(cancelled.await(ServerFixture.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .isTrue();
     }
 
     @Test
     void acceptsOnlyCurrentCommandSecret() throws Exception {
         relay.security.rotateAdminPassword();
         relay.security.rotateCertificate();
-        assertThat(sendRequest(new AdminClient(relay.security.readSettings()), "[1]")).containsExactly("[1]");
+        assertThat(sendRequest(new AdminClient(relay.security.readSettings()), "[1]"))
+                .containsExactly("[1]");
         assertThatThrownBy(() -> sendRequest(client, "{}")).isInstanceOf(IOException.class);
 
         Token token = relay.createToken("1");
@@ -81,7 +85,8 @@ class AdminClientTest {
     @ValueSource(booleans = {true, false})
     void answersProbeWithReadiness(boolean ready) throws Exception {
         relay.ready = ready;
-        FrameSocket socket = relay.openTlsConnection(relay.security.readSettings().getFingerprint());
+        FrameSocket socket =
+                relay.openTlsConnection(relay.security.readSettings().getFingerprint());
         socket.writeMessage(new Message.Probe());
         assertThat(socket.readMessage(ServerFixture.TIMEOUT_MILLIS)).isEqualTo(new Message.Heartbeat(ready));
     }

@@ -1,24 +1,24 @@
 package dev.slicerelay.transport;
 
-import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.protocol.FrameSocket;
-import java.io.IOException;
-import java.util.List;
-import dev.slicerelay.protocol.Message;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import dev.slicerelay.protocol.Token;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static dev.slicerelay.transport.ServerFixture.TIMEOUT;
 import static dev.slicerelay.transport.ServerFixture.TIMEOUT_MILLIS;
 import static dev.slicerelay.transport.ServerFixture.assertRejected;
 import static dev.slicerelay.transport.ServerFixture.assertSessionOpen;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
+import dev.slicerelay.protocol.Token;
 import dev.slicerelay.testkit.Polling;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 class AuthenticationTest {
     @AutoClose
@@ -45,7 +45,8 @@ class AuthenticationTest {
         FrameSocket sameOffice = relay.openSession(relay.createToken("1"));
         FrameSocket otherOffice = relay.openSession(relay.createToken("2"));
 
-        assertThat(relay.tokens.revokeToken(relay.tokens.listTokens().getFirst().id())).isOne();
+        assertThat(relay.tokens.revokeToken(relay.tokens.listTokens().getFirst().id()))
+                .isOne();
         assertRejected(revoked, Reason.UNAUTHORIZED);
         relay.assertUnauthorized(token);
         assertSessionOpen(sameOffice);
@@ -125,7 +126,9 @@ class AuthenticationTest {
     @Test
     void createsTokensOnlyForExistingOffices() throws Exception {
         assertThat(relay.createToken("002").officeId()).isEqualTo("2");
-        assertThat(relay.tokens.createAllTokens(ServerFixture.OFFICES)).map(Token::officeId).containsExactly("1", "2");
+        assertThat(relay.tokens.createAllTokens(ServerFixture.OFFICES))
+                .map(Token::officeId)
+                .containsExactly("1", "2");
         for (String officeId : List.of("3", "O'Hare")) {
             assertThatThrownBy(() -> relay.createToken(officeId))
                     .isInstanceOf(ConfigurationException.class)

@@ -1,31 +1,31 @@
 package dev.slicerelay.transport;
 
-import org.junit.jupiter.api.AfterEach;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import dev.slicerelay.protocol.FrameSocket;
-import java.io.IOException;
-import java.util.List;
-import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.MessageCodec;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.sql.SQLException;
-import java.net.Socket;
-import org.junit.jupiter.api.Test;
-import dev.slicerelay.protocol.Token;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static dev.slicerelay.transport.ServerFixture.TIMEOUT;
 import static dev.slicerelay.transport.ServerFixture.TIMEOUT_MILLIS;
 import static dev.slicerelay.transport.ServerFixture.assertRejected;
 import static dev.slicerelay.transport.ServerFixture.assertSessionOpen;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
+import dev.slicerelay.protocol.MessageCodec;
+import dev.slicerelay.protocol.Token;
 import dev.slicerelay.testkit.Polling;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test sends bad input on one connection, and then checks that the session of another office still works. */
 class MalformedInputTest {
@@ -138,6 +138,9 @@ class MalformedInputTest {
     }
 
     private static byte[] encodeFrame(int declaredLength, byte... body) {
-        return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(declaredLength).put(body).array();
+        return ByteBuffer.allocate(Integer.BYTES + body.length)
+                .putInt(declaredLength)
+                .put(body)
+                .array();
     }
 }

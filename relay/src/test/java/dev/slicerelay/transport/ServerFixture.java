@@ -1,34 +1,34 @@
 package dev.slicerelay.transport;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.slicerelay.security.Authenticator;
-import java.io.Closeable;
-import dev.slicerelay.model.Column;
-import java.time.Duration;
-import dev.slicerelay.protocol.Endpoint;
-import dev.slicerelay.protocol.FrameSocket;
-import java.io.IOException;
-import dev.slicerelay.delivery.Link;
-import java.util.List;
-import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.OfficeReport;
-import dev.slicerelay.model.Position;
-import java.sql.SQLException;
-import dev.slicerelay.security.SecurityStore;
-import dev.slicerelay.delivery.SessionAcceptor;
-import java.net.Socket;
-import dev.slicerelay.source.Source;
-import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.TlsClient;
-import dev.slicerelay.protocol.Token;
-import dev.slicerelay.security.TokenStore;
-import dev.slicerelay.model.ValueKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.delivery.SessionAcceptor;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.TlsClient;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.SecurityStore;
+import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.Socket;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real listener and authenticator on a source with offices 1 and 2. Its sessions echo each message. */
 final class ServerFixture implements AutoCloseable {

@@ -1,0 +1,133 @@
+package dev.slicerelay.office;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Message.Chunk;
+import java.util.Iterator;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A transaction, on another thread, that applies a delivery while its last chunks are still arriving.
+ *
+ * <p>It reads from the spool, so a rollback loses no chunk. It commits only after {@link #commitDelivery}. Until it is done
+ * it owns the database, and the session's thread, which calls every method here, must not use that.
+ */
+final class StreamingApply {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamingApply.class);
+    /** A shorter overlap gains too little to justify a thread. */
+    private static final long MIN_OVERLAP_MILLIS = 200;
+
+    /** Stays below the 5 s busy timeout that is common among SQLite drivers. */
+    private static final long DEFAULT_OVERLAP_MILLIS = 4_000;
+
+    private static final long APPLIED_ROWS_PER_MILLI = 250;
+
+    private final Spool spool;
+    private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
+
+    // Guarded by this.
+    private int chunkCount;
+    private @Nullable Position target;
+    private boolean cancelled;
+
+    private StreamingApply(Spool spool) {
+        this.spool = spool;
+        chunkCount = spool.getChunkCount();
+    }
+
+    /**
+     * Returns whether to start with {@code remainingMillis} of the transfer left. An earlier start than the apply itself
+     * needs would only hold the write lock longer (journal/streaming-apply.md).
+     */
+    static boolean shouldStart(long remainingMillis, long expectedRowCount) {
+        return remainingMillis >= MIN_OVERLAP_MILLIS
+                && remainingMillis <= Math.max(DEFAULT_OVERLAP_MILLIS, expectedRowCount / APPLIED_ROWS_PER_MILLI);
+    }
+
+    /** Starts to apply {@code spool}, which must be {@linkplain Spool#isOnDisk on disk}. */
+    static StreamingApply start(
+            Executor executor, OfficeDatabase database, Schema schema, Message.Begin begin, Spool spool) {
+        StreamingApply apply = new StreamingApply(spool);
+        executor.execute(() -> apply.runTransaction(database, schema, begin));
+        return apply;
+    }
+
+    synchronized void onChunkSpooled() {
+        chunkCount = spool.getChunkCount();
+        notifyAll();
+    }
+
+    /** Waits for the transaction. Returns false if it rolled back, after which the caller applies the spool itself. */
+    boolean commitDelivery(Position to) {
+        synchronized (this) {
+            target = to;
+            notifyAll();
+        }
+        return committed.join();
+    }
+
+    /** Waits until the transaction has rolled back, unless it has already ended. */
+    void cancelDelivery() {
+        synchronized (this) {
+            cancelled = true;
+            notifyAll();
+        }
+        committed.join();
+    }
+
+    private void runTransaction(OfficeDatabase database, Schema schema, Message.Begin begin) {
+        try {
+            database.applyDelivery(schema, begin.from(), this::getTarget, ChunkIterator::new, begin.expectedRowCount());
+            committed.complete(true);
+        } catch (RuntimeException e) {
+            LOG.debug("Rolled back a delivery that was still arriving", e);
+        } finally {
+            committed.complete(false);
+        }
+    }
+
+    private synchronized Position getTarget() {
+        return requireNonNull(target);
+    }
+
+    /** Blocks until chunk {@code index} is spooled, or returns false if the delivery is complete without it. */
+    private synchronized boolean awaitChunk(int index) {
+        try {
+            while (index >= chunkCount && target == null && !cancelled) {
+                wait();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            cancelled = true;
+        }
+        if (cancelled) {
+            throw new CancellationException();
+        }
+        return index < chunkCount;
+    }
+
+    private final class ChunkIterator implements Iterator<Chunk> {
+        private final Iterator<Chunk> chunks = spool.iterator();
+        private int index;
+
+        @Override
+        public boolean hasNext() {
+            return awaitChunk(index);
+        }
+
+        @Override
+        public Chunk next() {
+            index++;
+            return chunks.next();
+        }
+    }
+}
