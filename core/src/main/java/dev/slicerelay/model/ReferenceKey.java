@@ -111,7 +111,9 @@ public final class ReferenceKey {
 
     private void addConvertedNumber(String text, Column target) {
         boolean finite = Character.isDigit(text.charAt(text.length() - 1));
-        if (target.kind() == ValueKind.NUMERIC) {
+        if (target.kind() == ValueKind.DOUBLE) {
+            writer.addLong(PostgresText.parseLong(target, text));
+        } else if (target.kind() == ValueKind.NUMERIC) {
             writer.addString(finite ? new BigDecimal(text).stripTrailingZeros().toPlainString() : text);
         } else if (finite) {
             BigDecimal unscaled = new BigDecimal(text).scaleByPowerOfTen(target.scale());

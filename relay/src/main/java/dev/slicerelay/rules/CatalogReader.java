@@ -122,6 +122,9 @@ final class CatalogReader {
         if (row.getBoolean("inherited")) {
             return "has inheritance children, across which its key is not unique; convert it to declarative partitioning, or write rules for the child tables only";
         }
+        if (row.getBoolean("temporal_reference")) {
+            return "has a foreign key with PERIOD, which an office cannot enforce; replace it with an ordinary foreign key";
+        }
         if (row.getBoolean("row_security")) {
             return "has row-level security that can hide rows from this role; connect as its owner and run"
                     + " ALTER TABLE ... NO FORCE ROW LEVEL SECURITY, or give the role BYPASSRLS";

@@ -37,6 +37,10 @@ final class KeyCompatibility {
                 && parent.replicated().kind() == ValueKind.NUMERIC) {
             return child.replicated().scale() >= 0 && child.replicated().scale() <= MAX_SCALE_WITHOUT_EXPONENT;
         }
+        if (parent.replicated().kind() == ValueKind.DOUBLE && child.replicated().kind() == ValueKind.INTEGER) {
+            // The cast from bigint rounds, whereas SQLite compares an integer with a float exactly.
+            return !child.type().name().equals("bigint");
+        }
         return child.type().equals(parent.type())
                 || (child.type().isExactNumber() && parent.type().isExactNumber())
                 || (child.type().isString() && parent.type().isString());

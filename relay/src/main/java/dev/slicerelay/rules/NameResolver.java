@@ -154,20 +154,25 @@ final class NameResolver {
 
     /** Applies an exclusion also to a table that took the name of the bound one, since a foreign key may reach it. */
     private void excludeFromReplacement(Name tableName, SourceTable bound, Name columnName, ExcludedColumns excluded) {
-        catalog.findTable(tableName)
-                .filter(table -> table.id() != bound.id())
-                .ifPresent(table -> table.findColumn(columnName)
-                        .ifPresent(column -> excluded.addColumn(table, column.id(), columnName.line())));
+        catalog.findTable(tableName).filter(table -> table.id() != bound.id()).ifPresent(table -> {
+            SourceColumn column =
+                    table.findColumn(columnName).orElseThrow(() -> createStaleExclusionError(tableName, table));
+            excluded.addColumn(table, column.id(), columnName.line());
+        });
     }
 
     private void requireUnchangedColumns(Name name, SourceTable table) {
         BoundTable binding = previous.tables().get(name.text());
         if (binding != null && !binding.columnNames().equals(table.getColumnNames())) {
-            throw new RulesException(
-                    name.line(),
-                    "table " + table.getDisplayName() + " was restored or recreated with other columns than"
-                            + " it had at init, so its exclude_columns may be stale; check them, then " + RERUN_INIT);
+            throw createStaleExclusionError(name, table);
         }
+    }
+
+    private static RulesException createStaleExclusionError(Name name, SourceTable table) {
+        return new RulesException(
+                name.line(),
+                "table " + table.getDisplayName() + " was restored or recreated with other columns than"
+                        + " it had at init, so its exclude_columns may be stale; check them, then " + RERUN_INIT);
     }
 
     /** Refuses a file that still lists the old name of an excluded column, when another column now has that name. */

@@ -31,6 +31,8 @@ public final class RulesCompiler {
     /** The SQLSTATE classes of invalid data, violated domain constraints, unknown schemas and syntax errors. */
     private static final String INVALID_PREDICATE_STATES = "(22|23|3F|42)...";
 
+    private static final String UNDEFINED_OBJECT_STATE = "42704";
+
     private final Connection connection;
     private final RulesFile file;
     private final Catalog catalog;
@@ -134,7 +136,10 @@ public final class RulesCompiler {
             if (error == null || !String.valueOf(error.getSQLState()).matches(INVALID_PREDICATE_STATES)) {
                 throw e;
             }
-            throw new RulesException(where.line(), context + error.getMessage() + resolver.getRerunHint(), e);
+            String hint = UNDEFINED_OBJECT_STATE.equals(error.getSQLState())
+                    ? "; qualify a user-defined type with its schema"
+                    : "";
+            throw new RulesException(where.line(), context + error.getMessage() + hint + resolver.getRerunHint(), e);
         }
     }
 

@@ -15,6 +15,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.events.CollectionEndEvent;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -27,6 +31,7 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 
 /** Converts YAML nodes, which carry line numbers, to a {@link RulesFile}. */
 final class RulesParser {
+    private static final int MAX_DEPTH = 20;
     private static final List<String> SELECTOR_KEYS =
             Stream.of(SelectorKind.values()).map(SelectorKind::getKey).toList();
     private static final List<String> RULE_KEYS = Stream.concat(
@@ -51,6 +56,7 @@ final class RulesParser {
 
     private static Node composeDocument(String text) {
         try {
+            requireBoundedDepth(text);
             return new Compose(LoadSettings.builder().build())
                     .composeString(text)
                     .orElseThrow(() ->
@@ -65,6 +71,20 @@ final class RulesParser {
                     e);
         } catch (YamlEngineException e) {
             throw new ConfigurationException("rules file: invalid YAML: " + e.getMessage(), e);
+        }
+    }
+
+    /** The composer is recursive and has no depth limit of its own. */
+    private static void requireBoundedDepth(String text) {
+        int depth = 0;
+        for (Event event : new Parse(LoadSettings.builder().build()).parseString(text)) {
+            if (event instanceof CollectionEndEvent) {
+                depth--;
+            } else if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
+                throw new RulesException(
+                        getLine(event.getStartMark().orElseThrow()),
+                        "the nesting is deeper than the limit of " + MAX_DEPTH + " levels");
+            }
         }
     }
 
@@ -117,10 +137,12 @@ final class RulesParser {
         Map<String, Node> fields = new HashMap<>();
         readMapping(node, description).forEach((key, value) -> {
             if (!validKeys.contains(key.text())) {
+                // Between braces, the text after an unquoted comma becomes a key without a value.
+                String hint = value.getTag().equals(Tag.NULL) ? "; quote a value that contains a comma" : "";
                 throw new RulesException(
                         key.line(),
-                        "unknown key \"" + key.text() + "\" in " + description
-                                + key.suggestNearest(validKeys.stream()));
+                        "unknown key \"" + key.text() + "\" in " + description + key.suggestNearest(validKeys.stream())
+                                + hint);
             }
             fields.put(key.text(), value);
         });
@@ -164,7 +186,9 @@ final class RulesParser {
     }
 
     private static String readScalar(Node node, String key) {
-        if (!(node instanceof ScalarNode scalar) || scalar.getValue().isBlank()) {
+        if (!(node instanceof ScalarNode scalar)
+                || scalar.getValue().isBlank()
+                || node.getTag().equals(Tag.NULL)) {
             throw new RulesException(getLine(node), "\"" + key + "\" needs a single, non-empty value");
         }
         return scalar.getValue();

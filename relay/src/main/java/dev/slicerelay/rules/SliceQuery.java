@@ -5,7 +5,6 @@ import static dev.slicerelay.rules.Name.quoteIdentifier;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -214,9 +213,10 @@ public final class SliceQuery implements AutoCloseable {
     /** Returns a foreign key's equality, which unlike a plain {@code =} uses the parent's type and tolerates two collations. */
     private static String formatEquality(
             String childAlias, SourceColumn child, String parentAlias, SourceColumn parent) {
+        String cast = parent.type().isString() ? "::" + parent.type().name() : "";
         return parentAlias + "." + quoteIdentifier(parent.name()) + " = " + childAlias + "."
                 + quoteIdentifier(child.name())
-                + (parent.type().getKind() == ValueKind.PADDED_TEXT ? "::bpchar" : "")
+                + cast
                 + (child.collation().equals(parent.collation()) ? "" : " COLLATE \"default\"");
     }
 

@@ -10,6 +10,10 @@ WITH RECURSIVE tree(id, root_id) AS (
 SELECT tree.id, tree.root_id, n.nspname, c.relname, c.relkind,
        c.relpersistence = 'u' AS unlogged,
        c.relkind = 'r' AND c.oid IN (SELECT inhparent FROM pg_inherits) AS inherited,
+       -- The column conperiod exists from PostgreSQL 18.
+       c.oid IN (
+           SELECT conrelid FROM pg_constraint k WHERE contype = 'f' AND (to_jsonb(k) ->> 'conperiod')::boolean
+       ) AS temporal_reference,
        pg_has_role(c.relowner, 'USAGE') AS owned,
        c.relrowsecurity AND row_security_active(c.oid) AS row_security
 FROM tree

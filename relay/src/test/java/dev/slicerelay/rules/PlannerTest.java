@@ -1,0 +1,74 @@
+package dev.slicerelay.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.rules.Plan.OfficePlan;
+import dev.slicerelay.rules.Plan.RowCounts;
+import dev.slicerelay.rules.Plan.TablePlan;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class PlannerTest {
+    @AutoClose
+    private final RulesFixture fixture = new RulesFixture();
+
+    private final Definition installed;
+
+    PlannerTest() throws SQLException {
+        fixture.resetSchema("""
+                CREATE TABLE employee (id int PRIMARY KEY, branch_id int, manager_id int REFERENCES employee, salary int);
+                CREATE TABLE note (id int PRIMARY KEY, employee_id int REFERENCES employee) PARTITION BY LIST (id);
+                CREATE TABLE note_1 PARTITION OF note FOR VALUES IN (1);
+                CREATE TABLE note_2 PARTITION OF note DEFAULT;
+                INSERT INTO branch SELECT generate_series(1, 11);
+                INSERT INTO employee VALUES (1, NULL, 2), (2, NULL, 1), (3, 1, 2), (4, NULL, 3), (5, NULL, 4), (6, 2, 2);
+                INSERT INTO note VALUES (1, 2), (2, 5), (3, 6)
+                """);
+        installed = fixture.compileRules("""
+                - {table: note, child_of: employee}
+                - {table: employee, child_of: employee}
+                - {table: employee, office_column: branch_id}
+                """).definition();
+    }
+
+    @Test
+    void countsRecursiveSlicesOfSampleOffices() throws SQLException {
+        Plan plan = Planner.createPlan(fixture.getSource(), installed, null, List.of());
+        assertThat(plan.offices()).extracting(OfficePlan::officeId).containsExactly("1", "6", "11");
+        // Employees 1 and 2 are only referenced, so they select neither employee 6 nor note 1.
+        assertThat(plan.offices().getFirst().tables())
+                .containsExactly(new RowCounts("employee", 5, 5, 0), new RowCounts("note", 1, 1, 0));
+    }
+
+    @Test
+    void countsDifferenceFromInstalledRules() throws SQLException {
+        Definition proposed = fixture.compileRules("""
+                - {table: employee, all_offices: true, where: id = 6}
+                - {table: employee, parent_of: employee}
+                tables: {employee: {exclude_columns: [salary]}}
+                """).definition();
+        Plan plan = Planner.createPlan(fixture.getSource(), proposed, installed, List.of("1"));
+        assertThat(plan.removedTables()).containsExactly("note");
+        assertThat(plan.tables())
+                .containsExactly(new TablePlan(
+                        "employee",
+                        List.of(
+                                "line 3: all_offices where \"id\" = 6",
+                                "line 4: parent_of employee via [manager_id]",
+                                "referenced by employee via [manager_id]"),
+                        List.of("salary")));
+        assertThat(plan.offices().getFirst().tables())
+                .containsExactly(new RowCounts("employee", 3, 1, 3), new RowCounts("note", 0, 0, 1));
+    }
+
+    @Test
+    void refusesUnknownOffice() {
+        assertThatThrownBy(() -> Planner.createPlan(fixture.getSource(), installed, null, List.of("12")))
+                .hasMessage("office 12 does not exist in table branch");
+    }
+}

@@ -1,0 +1,89 @@
+package dev.slicerelay.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.ConfigurationException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class RulesFileTest {
+    private static final String RULES = """
+            offices: branch
+            rules:
+              - {table: account, office_column: branch_id, where: "closed_on IS NULL"}
+              - table: invoice
+                child_of: account
+                via: [bill_to_id]
+            tables:
+              product: {exclude_columns: [purchase_cost]}
+            """;
+
+    static Stream<String> listEquivalentFiles() {
+        return Stream.of(
+                "\uFEFF" + RULES,
+                RULES.replace("\n", "\r\n"),
+                RULES.replace("\n", "\r"),
+                RULES.replace("\n", "  # é\n"),
+                RULES.replace("\n", "\t# comment\n"),
+                RULES.replace("\n", " \t\n"),
+                RULES.replace(": ", ":\t"),
+                RULES.strip(),
+                RULES + "\n\n...\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listEquivalentFiles")
+    void ignoresEditorFormatting(String text, @TempDir Path directory) throws IOException {
+        RulesFile file = RulesFile.read(Files.writeString(directory.resolve("rules.yaml"), text));
+        assertThat(file).usingRecursiveComparison().ignoringFields("text").isEqualTo(RulesFile.parse(RULES));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            offices:                 | ofices:             | 1 | the nearest valid name is "offices"
+            where:                   | were:               | 3 | the nearest valid name is "where"
+            exclude_columns          | exclude_column      | 8 | the nearest valid name is "exclude_columns"
+            via: [bill_to_id]        | child_of: other     | 6 | duplicate key "child_of"
+            tables:                  | rules:              | 7 | duplicate key "rules"
+            via: [bill_to_id]        | all_offices: true   | 4 | needs exactly one of
+            child_of: account        | where: active       | 4 | needs exactly one of
+            child_of: account        | all_offices: true   | 6 | "via" needs child_of or parent_of
+            office_column: branch_id | all_offices: false  | 3 | must be true
+            table: account,          | ``                  | 3 | the key "table" is missing
+            "closed_on IS NULL"      | ""                  | 3 | "where" needs a single, non-empty value
+            "closed_on IS NULL"      | null                | 3 | "where" needs a single, non-empty value
+            "closed_on IS NULL"      | id IN (1, 2)        | 3 | quote a value that contains a comma
+            [bill_to_id]             | [bill_to_id         | 7 | invalid YAML
+            """)
+    void reportsLineAndCause(String original, String replacement, int line, String cause) {
+        assertThatThrownBy(() -> RulesFile.parse(RULES.replace(original, replacement)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("line " + line + ":", cause);
+    }
+
+    @Test
+    void refusesOtherDocuments() {
+        assertThatThrownBy(() -> RulesFile.parse("# comment\n")).hasMessageContaining("the file is empty");
+        assertThatThrownBy(() -> RulesFile.parse(RULES + "---\n" + RULES)).hasMessageContaining("line 9");
+        assertThatThrownBy(() -> RulesFile.parse("[".repeat(100_000))).isInstanceOf(ConfigurationException.class);
+    }
+
+    @Test
+    void refusesUnreadableFiles(@TempDir Path directory) throws IOException {
+        Path path = directory.resolve("rules.yaml");
+        assertThatThrownBy(() -> RulesFile.read(path)).hasMessageContaining("does not exist");
+        Files.writeString(path, RULES + "# é\n", StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(() -> RulesFile.read(path)).hasMessageContaining("save it as UTF-8");
+        Files.writeString(path, RULES + "#".repeat(1 << 20));
+        assertThatThrownBy(() -> RulesFile.read(path)).hasMessageContaining("limit of 1 MiB");
+    }
+}
