@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
     private static final String WAIT_TIMEOUT = "120s";
     private static final int LOG_TAIL_LENGTH = 4_000;
+    private static final int MAX_REPORTED_WARNINGS = 5;
 
     private final Launcher launcher;
     private final Database source;
@@ -165,6 +167,22 @@ public final class LocalCluster implements AutoCloseable {
         if (result.exitStatus() != 0) {
             throw new IllegalStateException("wait failed: " + result.stdout() + result.stderr() + formatLogTails());
         }
+    }
+
+    /** Lists the nodes that exited by themselves, and the log warnings that match none of {@code allowedWarnings}. */
+    public List<String> findNodeFailures(List<Pattern> allowedWarnings) {
+        List<String> failures = new ArrayList<>();
+        for (NodeProcess node : getNodes()) {
+            if (node.hasExitedUnexpectedly()) {
+                failures.add(node.getName() + " exited unexpectedly");
+            }
+            node.readWarnings().stream()
+                    .filter(line -> allowedWarnings.stream()
+                            .noneMatch(pattern -> pattern.matcher(line).find()))
+                    .limit(MAX_REPORTED_WARNINGS)
+                    .forEach(line -> failures.add("Unexpected warning of " + node.getName() + ": " + line));
+        }
+        return failures;
     }
 
     /** Returns the end of every node's log, for a failure message. */

@@ -19,6 +19,7 @@ public class NodeProcess implements AutoCloseable {
     private final List<String> command;
     private final Path logFile;
     private @Nullable ChildProcess process;
+    private boolean exitedUnexpectedly;
 
     /** Creates a node that is not running yet. */
     public NodeProcess(String name, Launcher launcher, List<String> arguments, Path logDirectory) {
@@ -33,6 +34,7 @@ public class NodeProcess implements AutoCloseable {
 
     /** Starts the process unless it is running. Does not wait for readiness. */
     public synchronized void start() {
+        exitedUnexpectedly = hasExitedUnexpectedly();
         if (!isAlive()) {
             process = ChildProcess.start(command, Map.of(), logFile, "KILL");
         }
@@ -40,6 +42,7 @@ public class NodeProcess implements AutoCloseable {
 
     /** Sends SIGKILL and waits for the exit. */
     public synchronized void kill() {
+        exitedUnexpectedly = hasExitedUnexpectedly();
         if (process != null) {
             process.kill();
             process = null;
@@ -77,9 +80,9 @@ public class NodeProcess implements AutoCloseable {
         return process != null && process.isAlive();
     }
 
-    /** Returns true if the process has exited with no call of {@link #kill}, {@link #stop} or {@link #awaitExit}. */
+    /** Returns true if any run has exited with no call of {@link #kill}, {@link #stop} or {@link #awaitExit}. */
     public synchronized boolean hasExitedUnexpectedly() {
-        return process != null && !process.isAlive();
+        return exitedUnexpectedly || (process != null && !process.isAlive());
     }
 
     public long getPid() {

@@ -26,7 +26,8 @@ public final class PostgresServer implements AutoCloseable {
     private static final int NOBODY_ID = 65534;
     private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
-    private final TemporaryDirectory directory;
+    private final Path directory;
+    private final boolean isTemporary;
     private final Path binDirectory;
     private final Map<String, String> settings = new LinkedHashMap<>();
     private final int port;
@@ -34,9 +35,10 @@ public final class PostgresServer implements AutoCloseable {
     private @Nullable ChildProcess postmaster;
     private boolean closed;
 
-    private PostgresServer(Path parentDirectory, Map<String, String> overrides) throws IOException {
+    private PostgresServer(Path directory, boolean isTemporary, Map<String, String> overrides) throws IOException {
         binDirectory = PostgresBinaries.getBinDirectory();
-        directory = TemporaryDirectory.create(parentDirectory, "postgres");
+        this.directory = directory;
+        this.isTemporary = isTemporary;
         settings.put("listen_addresses", "127.0.0.1");
         settings.put("unix_socket_directories", "");
         settings.put("max_connections", "200");
@@ -57,10 +59,21 @@ public final class PostgresServer implements AutoCloseable {
 
     /** Starts a server in a new subdirectory of {@code parentDirectory}, which the server's user must be able to enter. */
     public static PostgresServer start(Path parentDirectory, Map<String, String> settings) {
+        return launch(TemporaryDirectory.create(parentDirectory, "postgres").path(), true, settings);
+    }
+
+    /** Starts a server on the data in {@code directory}, which is initialized if needed and remains after {@link #close}. */
+    public static PostgresServer open(Path directory, Map<String, String> settings) {
+        return launch(FileTrees.createDirectory(directory.toAbsolutePath()), false, settings);
+    }
+
+    private static PostgresServer launch(Path directory, boolean isTemporary, Map<String, String> settings) {
         try {
-            PostgresServer server = new PostgresServer(parentDirectory, settings);
+            PostgresServer server = new PostgresServer(directory, isTemporary, settings);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-            server.initializeDataDirectory();
+            if (!Files.exists(server.getDataDirectory())) {
+                server.initializeDataDirectory();
+            }
             server.restart();
             return server;
         } catch (IOException e) {
@@ -79,13 +92,16 @@ public final class PostgresServer implements AutoCloseable {
 
     private void initializeDataDirectory() throws IOException {
         if (IS_ROOT) {
-            Files.setAttribute(directory.path(), "unix:uid", NOBODY_ID);
+            Files.setAttribute(directory, "unix:uid", NOBODY_ID);
         }
         CommandResult.run(buildCommand(
                         "initdb", List.of("-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")))
                 .requireSuccess();
         Files.writeString(
                 getDataDirectory().resolve("pg_hba.conf"), "host all all samenet trust\n", StandardOpenOption.APPEND);
+        if (!isTemporary) {
+            CommandResult.run(buildCommand("initdb", List.of("--sync-only"))).requireSuccess();
+        }
     }
 
     private List<String> buildCommand(String program, List<String> arguments) {
@@ -110,11 +126,11 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     public Path getDataDirectory() {
-        return directory.path().resolve("data");
+        return directory.resolve("data");
     }
 
     public Path getLogFile() {
-        return directory.path().resolve("postgres.log");
+        return directory.resolve("postgres.log");
     }
 
     /** Returns the existing database {@code name}, accessed as the superuser. */
@@ -175,13 +191,17 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    /** Ends the server and deletes its data. */
+    /** Ends the server and, unless {@link #open} started it, deletes its data. */
     @Override
     public synchronized void close() {
         if (!closed) {
             closed = true;
-            crash();
-            directory.close();
+            if (isTemporary) {
+                crash();
+                FileTrees.deleteTree(directory);
+            } else {
+                stop();
+            }
             Ports.releasePort(port);
         }
     }

@@ -24,6 +24,16 @@ public final class Queries {
         void visitRow(ResultSet result) throws SQLException;
     }
 
+    /** Runs statements on a connection. */
+    public interface ConnectionAction {
+        void run(Connection connection) throws SQLException;
+    }
+
+    /** Returns true for a lost connection, a server shutdown, a deadlock or a lock timeout. */
+    public static boolean isTransient(SQLException failure) {
+        return String.valueOf(failure.getSQLState()).matches("(08|40|57)...|55P03");
+    }
+
     public static void execute(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);

@@ -54,6 +54,16 @@ public final class ResolvedRules {
         return MAPPER.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(text));
     }
 
+    /** Throws if PostgreSQL rejects a {@code where} predicate. */
+    public void validatePredicates(Connection connection) throws SQLException {
+        for (RootRule rule : rootRules) {
+            Queries.execute(connection, "EXPLAIN " + rule.query());
+        }
+        for (JoinEdge edge : selectingEdges) {
+            Queries.execute(connection, "EXPLAIN " + edge.formatQuery("true"));
+        }
+    }
+
     /** Returns a query for the id of every office. */
     String getOfficeQuery() {
         return officeQuery;

@@ -1,0 +1,119 @@
+package dev.slicerelay.testkit.history;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.oracle.OfficeStateReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an office database again and again, as an application would, and appends each new state to a log file.
+ *
+ * <p>A state is its {@link TrackedRows} lines, then {@code state DIGEST LOAD_DIGEST TIME}. The line {@code restored}
+ * marks that the test itself put an older database back.
+ */
+public final class OfficeObserver implements AutoCloseable {
+    static final String STATE = "state ";
+    static final String RESTORED = "restored";
+
+    private final Database database;
+    private final Path logFile;
+    private final TrackedRows trackedRows = new TrackedRows();
+    private final CompletableFuture<Void> loop;
+    private final Lock lock = new ReentrantLock(true);
+    private volatile boolean closed;
+    private @Nullable OfficeStateReader reader;
+    private String previousDigests = "";
+
+    /** Starts to observe {@code database}, with a random pause of up to {@code maxInterval} between reads. */
+    public OfficeObserver(Database database, Path logFile, Duration maxInterval) {
+        this.database = database;
+        this.logFile = logFile;
+        loop = CompletableFuture.runAsync(
+                () -> {
+                    while (!closed) {
+                        observeState();
+                        Polling.sleep(
+                                Duration.ofNanos(ThreadLocalRandom.current().nextLong(maxInterval.toNanos())));
+                    }
+                    observeState();
+                    closeReader();
+                },
+                Thread.ofPlatform().daemon().name("observer")::start);
+    }
+
+    /** Runs {@code restoreFiles} with no connection open. The next state may be older than the previous one. */
+    public void restoreDatabase(Runnable restoreFiles) {
+        lock.lock();
+        try {
+            closeReader();
+            restoreFiles.run();
+            appendLine(RESTORED);
+            previousDigests = "";
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void observeState() {
+        lock.lock();
+        try {
+            if (reader == null) {
+                reader = new OfficeStateReader(database);
+            }
+            List<String> rows = new ArrayList<>();
+            List<String> loadRows = new ArrayList<>();
+            reader.readRows()
+                    .forEach(row -> (row.startsWith(CommitRecorder.LOAD_TABLE + " ") ? loadRows : rows).add(row));
+            String digests = TrackedRows.computeDigest(rows) + " " + TrackedRows.computeDigest(loadRows);
+            if (!digests.equals(previousDigests)) {
+                appendLine(trackedRows.replaceRows(new HashSet<>(rows)) + STATE + digests + " " + Instant.now());
+                previousDigests = digests;
+            }
+        } catch (SQLException e) {
+            // Reads fail while the office's server is down or a migration holds its locks.
+            appendLine("error " + Instant.now() + " "
+                    + String.valueOf(e.getMessage()).replace('\n', ' '));
+            closeReader();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void appendLine(String line) {
+        try {
+            Files.writeString(logFile, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void closeReader() {
+        try (OfficeStateReader _ = reader) {
+            reader = null;
+        } catch (SQLException e) {
+            throw new IllegalStateException("Cannot close " + database.getTarget(), e);
+        }
+    }
+
+    /** Records the final state and stops. */
+    @Override
+    public void close() {
+        closed = true;
+        loop.join();
+    }
+}

@@ -1,0 +1,103 @@
+package dev.slicerelay.testkit.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.Queries;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the office by writing to a SQLite file. */
+class HistoryCheckerTest {
+    private static final String RULES = "{offices: branch, rules: [{table: item, all_offices: true}]}";
+
+    private final Database source = PostgresServer.getShared().createDatabase();
+    private final CommitRecorder recorder = new CommitRecorder(List.of("1"));
+    private final Connection writer = source.connect();
+    private final Database office;
+    private final Path observationLog;
+
+    HistoryCheckerTest(@TempDir Path directory) throws SQLException {
+        observationLog = directory.resolve("observations");
+        office = Database.ofSqliteFile(directory.resolve("office.db"));
+        office.execute("CREATE TABLE item (id, version)");
+        writer.setAutoCommit(false);
+        CommitRecorder.createTables(writer);
+        CommitRecorder.addRules(writer, RULES);
+        commitSql("""
+                CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1);
+                CREATE TABLE item (id int PRIMARY KEY, version int); INSERT INTO item VALUES (1, 1), (2, 1)""");
+        commitSql("UPDATE item SET version = 2");
+        commitSql("UPDATE item SET version = 3");
+    }
+
+    @AfterEach
+    void closeWriter() throws SQLException {
+        writer.close();
+    }
+
+    @Test
+    void acceptsCommittedStatesInOrderWithGaps() {
+        assertThat(checkStates("(1, 1), (2, 1)", "(1, 3), (2, 3)")).isEmpty();
+    }
+
+    @Test
+    void rejectsPartialTransaction() {
+        assertThat(checkStates("(1, 3), (2, 2)"))
+                .singleElement()
+                .asString()
+                .contains("never had", "missing item id=2 version=3", "unexpected item id=2 version=2");
+    }
+
+    @Test
+    void rejectsOlderState() {
+        assertThat(checkStates("(1, 2), (2, 2)", "(1, 1), (2, 1)"))
+                .singleElement()
+                .asString()
+                .contains("went backwards");
+    }
+
+    @Test
+    void acceptsOlderStateAfterRestore() {
+        checkStates("(1, 2), (2, 2)");
+        try (OfficeObserver observer = startObserver()) {
+            observer.restoreDatabase(() -> office.execute("UPDATE item SET version = 1"));
+        }
+
+        assertThat(checkStates()).isEmpty();
+    }
+
+    @Test
+    void acceptsOldRulesOnlyUntilTheOfficeSwitches() throws SQLException {
+        CommitRecorder.addRules(writer, RULES.replace("true", "true, where: id = 1"));
+        commitSql("UPDATE item SET version = 4");
+        commitSql("UPDATE item SET version = 5");
+
+        assertThat(checkStates("(1, 4), (2, 4)", "(1, 4)")).isEmpty();
+        assertThat(checkStates("(1, 5), (2, 5)")).singleElement().asString().contains("went backwards");
+    }
+
+    private void commitSql(String sql) throws SQLException {
+        Queries.execute(writer, sql);
+        recorder.commitTransaction(writer, "test");
+    }
+
+    private OfficeObserver startObserver() {
+        return new OfficeObserver(office, observationLog, Duration.ofMillis(1));
+    }
+
+    private List<String> checkStates(String... states) {
+        for (String values : states) {
+            office.execute("DELETE FROM item; INSERT INTO item VALUES " + values);
+            startObserver().close();
+        }
+        return HistoryChecker.checkOffice(source, "1", observationLog).violations();
+    }
+}
