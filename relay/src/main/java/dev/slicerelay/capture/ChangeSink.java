@@ -8,8 +8,8 @@ import java.util.List;
  * Receives the source's rows and changes, on the capture thread.
  *
  * <p>The calls between two {@link #commitBatch} calls take the receiver from one horizon to a later one. The last call for
- * a key decides, so the feed may repeat a batch that a lost connection interrupted. Horizons are committed one by one,
- * empty ones included, except across a table copy.
+ * a key decides. Horizons are committed one by one, empty ones included, except across a table copy. A batch that is
+ * interrupted, by a lost connection or by an exception from the receiver, is followed by a rebuild.
  */
 public interface ChangeSink {
     /** Discards all state, an uncommitted batch included. {@link #loadRows} calls and one commit follow. */
@@ -28,6 +28,9 @@ public interface ChangeSink {
     void replaceTable(int table);
 
     void commitBatch(Position position);
+
+    /** Announces, between batches, a definition with the current id and other unique keys or indexes. */
+    default void updateDefinition(Definition definition) {}
 
     /**
      * States that the last committed batch includes every transaction that committed before {@code asOfNanos}, a

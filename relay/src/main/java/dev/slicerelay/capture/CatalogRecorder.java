@@ -1,0 +1,70 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Appends the first horizon after a change of the catalog, the rules or the server's run.
+ *
+ * <p>Every horizon refers to a {@link CatalogState} that is true in its snapshot. Other code appends a horizon only while
+ * the latest state's checksum still matches. So no horizon exists at which the rules are invalid or a trigger is missing,
+ * and all relays see each change at the same horizon.
+ */
+final class CatalogRecorder {
+    private static final String APPEND_STATE = Sql.loadResource(CatalogRecorder.class, "append-catalog-state.sql");
+
+    private CatalogRecorder() {}
+
+    /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
+    static void recordCatalog(Source source, Duration retryTimeout) throws SQLException {
+        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
+            while (true) {
+                List<String> uncapturedTables = Retries.retryConflicts(retryTimeout, _ -> {
+                    snapshot.rollback();
+                    return appendState(snapshot);
+                });
+                snapshot.rollback();
+                if (uncapturedTables.isEmpty()) {
+                    return;
+                }
+                snapshot.setAutoCommit(true);
+                snapshot.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+                new Triggers(snapshot, retryTimeout).createTriggers(uncapturedTables);
+                snapshot.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+                snapshot.setAutoCommit(false);
+            }
+        }
+    }
+
+    /** Returns the tables that need a trigger first, or an empty list once the state is stored. */
+    private static List<String> appendState(Connection snapshot) throws SQLException {
+        Installation.StoredRules rules = Installation.readRules(snapshot);
+        Installation.requireSameOrigin(snapshot);
+        if (Horizons.readCandidate(snapshot).isPresent()) {
+            return List.of();
+        }
+        Compilation compilation = rules.compileRules(snapshot);
+        long[] tableIds = Triggers.getTableIds(compilation.definition());
+        List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds);
+        if (uncapturedTables.isEmpty()) {
+            Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
+            List<TableFingerprint> tables = new ArrayList<>();
+            for (long tableId : tableIds) {
+                tables.add(TableFingerprint.readFingerprint(
+                        snapshot,
+                        tableId,
+                        previous.flatMap(state -> state.findTable(tableId)).orElse(null)));
+            }
+            CatalogState state = new CatalogState(compilation.definition().id(), tables);
+            Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
+        }
+        return uncapturedTables;
+    }
+}

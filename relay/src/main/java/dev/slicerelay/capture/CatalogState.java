@@ -1,0 +1,63 @@
+package dev.slicerelay.capture;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * What the catalog says about the captured tables during a run of horizons. Stored in the source as JSON.
+ *
+ * @param tables in the order of the definition's schema
+ */
+record CatalogState(long definitionId, List<TableFingerprint> tables) {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    /** Reads the state with the id {@code firstHorizon}, unless it has been pruned. */
+    static Optional<CatalogState> findState(Connection connection, long firstHorizon) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                "SELECT state FROM slicerelay.catalog_state WHERE first_horizon = ?",
+                row -> parseJson(row.getString(1)),
+                firstHorizon);
+    }
+
+    static Optional<CatalogState> findLatestState(Connection connection) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                "SELECT state FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1",
+                row -> parseJson(row.getString(1)));
+    }
+
+    private static CatalogState parseJson(String json) {
+        try {
+            return MAPPER.readValue(json, CatalogState.class);
+        } catch (JsonProcessingException e) {
+            throw new MalformedDataException("a row of slicerelay.catalog_state is malformed", e);
+        }
+    }
+
+    String formatJson() {
+        return MAPPER.valueToTree(this).toString();
+    }
+
+    Optional<TableFingerprint> findTable(long tableId) {
+        return tables.stream().filter(table -> table.id() == tableId).findFirst();
+    }
+
+    /** Returns whether the journal explains every row change between {@code earlier} and this state. */
+    boolean continuesState(CatalogState earlier) {
+        return definitionId == earlier.definitionId
+                && IntStream.range(0, tables.size()).allMatch(index -> {
+                    TableFingerprint table = tables.get(index);
+                    TableFingerprint earlierTable = earlier.tables.get(index);
+                    return table.preservesRows(earlierTable)
+                            && table.leaves().size() == earlierTable.leaves().size();
+                });
+    }
+}

@@ -1,0 +1,220 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link ChangeSink} at the source's latest horizon, on its own thread. It retries every failure without limit,
+ * and reports those that may need an operator through {@link ChangeSink#reportBlocked}. Its methods are thread-safe.
+ */
+public final class ChangeFeed implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
+
+    /** The minimum age of the latest horizon before a poll appends another, whatever the number of relays. */
+    private static final Duration HORIZON_INTERVAL = Duration.ofMillis(15);
+
+    private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
+    private static final Duration BLOCKED_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_FAILURE_DELAY_SECONDS = 15;
+
+    private final Source source;
+    private final ChangeSink sink;
+    private final FeedCursor.Context context;
+    private final JournalMaintainer maintainer;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final AtomicBoolean rebuildRequested = new AtomicBoolean();
+    private volatile @Nullable Thread thread;
+    private volatile @Nullable Connection activeConnection;
+
+    // Owned by the capture thread.
+    private @Nullable FeedCursor cursor;
+    private Position resumePosition = Position.NONE;
+    private long resumeDefinitionId;
+    private String lastFailure = "";
+    private int sinkFailureCount;
+
+    /**
+     * The settings of a feed.
+     *
+     * @param readerName identifies the relay's lease on the journal, and should be the same after a restart
+     * @param journalRetention how long the journal keeps records for this relay after it stops
+     * @param spillDirectory holds the temporary files of batches that exceed the memory limit
+     */
+    public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
+
+    public ChangeFeed(Source source, ChangeSink sink, Options options) {
+        this.source = source;
+        this.sink = sink;
+        maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
+        context = new FeedCursor.Context(source, sink, options.spillDirectory(), () -> {
+            if (isClosed()) {
+                throw new CancellationException("the change feed is closed");
+            }
+        });
+    }
+
+    /**
+     * Starts the feed for a sink that holds {@code position} under the definition {@code definitionId}. The sink is
+     * rebuilt if that is {@link Position#NONE} or the journal does not continue from it.
+     */
+    public void start(Position position, long definitionId) {
+        resumePosition = position;
+        resumeDefinitionId = definitionId;
+        if (!position.equals(Position.NONE)) {
+            setDurablePosition(position);
+        }
+        maintainer.start();
+        thread = Thread.ofPlatform().name("capture").start(this::runFeed);
+    }
+
+    /** States that the relay can restart from {@code position}, so that the journal may drop the records up to it. */
+    public void setDurablePosition(Position position) {
+        maintainer.setDurableHorizon(position.horizon());
+    }
+
+    /** Makes the feed rebuild the sink, as after the discovery of a damaged store. */
+    public void requestRebuild() {
+        rebuildRequested.set(true);
+    }
+
+    private boolean isClosed() {
+        return closed.getCount() == 0;
+    }
+
+    private void runFeed() {
+        String settings = Sql.loadResource(ChangeFeed.class, "feed-settings.sql");
+        while (!isClosed()) {
+            try (Connection connection = Sessions.openSession(source, settings)) {
+                activeConnection = connection;
+                Installation.readRules(connection);
+                Installation.requireSameOrigin(connection);
+                followSource(connection, prepareCursor(connection));
+            } catch (SQLException | IOException | RuntimeException e) {
+                maintainer.abortRead();
+                if (!isClosed()) {
+                    awaitClose(reportFailure(e).toNanos());
+                }
+            }
+        }
+    }
+
+    private FeedCursor prepareCursor(Connection connection) throws SQLException {
+        if (!resumePosition.equals(Position.NONE)) {
+            cursor = FeedCursor.resumeSink(context, connection, resumePosition, resumeDefinitionId)
+                    .orElse(null);
+            if (cursor == null) {
+                LOG.info(
+                        "Rebuilding, because the source does not continue from the checkpoint at horizon {}",
+                        resumePosition.horizon());
+            }
+            resumePosition = Position.NONE;
+        }
+        if (rebuildRequested.getAndSet(false) || cursor == null || cursor.needsRebuild()) {
+            cursor = null;
+            maintainer.beginRebuild(connection);
+            cursor = FeedCursor.rebuildSink(context);
+            // The first checkpoint is at this horizon or a later one, and may take long to write.
+            maintainer.setDurableHorizon(cursor.getHorizonNumber());
+        }
+        return cursor;
+    }
+
+    /** Returns when the feed is closed or the sink needs a rebuild. */
+    private void followSource(Connection connection, FeedCursor current) throws SQLException, IOException {
+        Confirmations confirmations = new Confirmations();
+        String coveredSnapshot = "";
+        // A new connection may lead to a restored source, whose horizon of the same number is another one.
+        boolean positionVerified = false;
+        while (!isClosed() && !rebuildRequested.get()) {
+            long startNanos = System.nanoTime();
+            Horizons.Poll poll = Horizons.pollSource(connection, coveredSnapshot, HORIZON_INTERVAL);
+            coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
+            while (!positionVerified || current.getHorizonNumber() < poll.latestHorizon()) {
+                maintainer.beginRead(current.getHorizonNumber());
+                current.advanceSink(connection);
+                if (current.needsRebuild()) {
+                    return;
+                }
+                positionVerified = true;
+            }
+            maintainer.finishRead(current.getHorizonNumber());
+            if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {
+                CatalogRecorder.recordCatalog(source, FeedCursor.RETRY_TIMEOUT);
+            }
+            if (confirmations.confirmPoll(connection, poll, startNanos, sink) && !lastFailure.isEmpty()) {
+                LOG.info("Capture has resumed at horizon {}", current.getHorizonNumber());
+                lastFailure = "";
+                sinkFailureCount = 0;
+            }
+            Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
+            awaitClose(startNanos + interval.toNanos() - System.nanoTime());
+        }
+    }
+
+    /** Returns the delay before the next attempt. */
+    private Duration reportFailure(Exception failure) {
+        boolean fromSource = failure instanceof SQLException || failure instanceof ConfigurationException;
+        String message =
+                fromSource ? String.valueOf(failure.getMessage()) : "the relay cannot apply changes: " + failure;
+        boolean repeated = message.equals(lastFailure);
+        lastFailure = message;
+        if (failure instanceof SQLException error && Sessions.isConnectionFailure(error)) {
+            if (!repeated) {
+                LOG.warn("Reconnecting to the source: {}", message);
+            }
+            return RECONNECT_DELAY;
+        }
+        if (!repeated) {
+            LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
+        }
+        sink.reportBlocked(message);
+        // Each retry after a failure of the sink copies the source again.
+        return fromSource ? BLOCKED_DELAY : Duration.ofSeconds(Math.min(++sinkFailureCount, MAX_FAILURE_DELAY_SECONDS));
+    }
+
+    private void awaitClose(long timeoutNanos) {
+        try {
+            var _ = closed.await(timeoutNanos, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            closed.countDown();
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns once the sink gets no further call. The thread is not interrupted, which would close the sink's files. */
+    @Override
+    public void close() {
+        closed.countDown();
+        maintainer.close();
+        Connection connection = activeConnection;
+        Thread captureThread = thread;
+        try {
+            if (connection != null) {
+                connection.abort(Runnable::run);
+            }
+            if (captureThread != null) {
+                captureThread.join();
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot abort the connection to the source", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

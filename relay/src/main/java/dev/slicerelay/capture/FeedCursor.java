@@ -1,0 +1,230 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The horizon that a sink has reached under one definition, and the ways to advance it. Owned by the capture thread. */
+final class FeedCursor {
+    /** Short, so that the feed reports what it waits for and notices when it is closed. */
+    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Logger LOG = LoggerFactory.getLogger(FeedCursor.class);
+    private static final int MAX_HORIZONS_PER_READ = 256;
+
+    private final Context context;
+    private final ChangeSink sink;
+    private Definition definition;
+    private Horizon horizon;
+    private CatalogState state;
+    private JournalReader reader;
+    private boolean needsRebuild;
+
+    /**
+     * What outlives a cursor.
+     *
+     * @param cancellationCheck throws {@link CancellationException} once the feed is closed
+     */
+    record Context(Source source, ChangeSink sink, Path spillDirectory, Runnable cancellationCheck) {}
+
+    private FeedCursor(Context context, Definition definition, Horizon horizon, CatalogState state) {
+        this.context = context;
+        this.definition = definition;
+        this.horizon = horizon;
+        this.state = state;
+        sink = context.sink();
+        reader = new JournalReader(context.source(), definition.schema(), state, context.spillDirectory());
+    }
+
+    /** Returns a cursor for a sink at {@code position}, if the journal continues from there under the same definition. */
+    static Optional<FeedCursor> resumeSink(Context context, Connection connection, Position position, long definitionId)
+            throws SQLException {
+        Definition definition = Installation.readDefinition(context.source());
+        Installation.requireSameOrigin(connection);
+        Optional<Horizon> horizon = Horizons.findHorizon(connection, position);
+        if (horizon.isEmpty() || definition.id() != definitionId) {
+            return Optional.empty();
+        }
+        Optional<FeedCursor> cursor = CatalogState.findState(
+                        connection, horizon.get().catalogStateId())
+                .filter(state -> state.definitionId() == definitionId)
+                .map(state -> new FeedCursor(context, definition, horizon.get(), state));
+        cursor.ifPresent(_ -> context.sink().updateDefinition(definition));
+        return cursor;
+    }
+
+    /** Replaces the sink's content with a copy of all tables at a new horizon. */
+    static FeedCursor rebuildSink(Context context) throws SQLException {
+        FeedCursor cursor;
+        long startNanos = System.nanoTime();
+        LongAdder rowCount = new LongAdder();
+        try (PinnedHorizon pinned = PinnedHorizon.open(context.source(), RETRY_TIMEOUT)) {
+            cursor = new FeedCursor(context, pinned.getDefinition(), pinned.getHorizon(), pinned.getCatalogState());
+            TableCopier copier = new TableCopier(context.source(), pinned);
+            for (int table = 0; table < cursor.state.tables().size(); table++) {
+                copier.addRelations(
+                        table, cursor.state.tables().get(table).leaves().keySet());
+            }
+            LOG.info("Copying {} tables at horizon {}", cursor.state.tables().size(), cursor.getHorizonNumber());
+            context.sink().beginRebuild(cursor.definition);
+            copier.copyInParallel((table, images) -> {
+                context.cancellationCheck().run();
+                rowCount.add(images.size());
+                context.sink().loadRows(table, images);
+            });
+        }
+        LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        cursor.commitBatch(cursor.horizon);
+        return cursor;
+    }
+
+    long getHorizonNumber() {
+        return horizon.getNumber();
+    }
+
+    /** Returns true after a gap in the journal, a change of the definition, or a failure in the middle of a batch. */
+    boolean needsRebuild() {
+        return needsRebuild;
+    }
+
+    /** Verifies that the source has the current horizon, and applies a bounded number of later ones. */
+    void advanceSink(Connection connection) throws SQLException, IOException {
+        try {
+            List<Horizon> horizons =
+                    Horizons.readRange(connection, horizon.getNumber(), horizon.getNumber() + MAX_HORIZONS_PER_READ);
+            if (horizons.isEmpty() || !horizons.getFirst().equals(horizon)) {
+                throw new JournalReader.JournalGapException(horizon.position());
+            }
+            if (horizons.size() == 1) {
+                return;
+            }
+            long stateId = horizons.get(1).catalogStateId();
+            boolean explained = (stateId == horizon.catalogStateId() || enterState(connection, stateId))
+                    && applyBatches(
+                            connection,
+                            horizons.stream()
+                                    .takeWhile(next -> next.catalogStateId() <= stateId)
+                                    .toList());
+            if (!explained && !needsRebuild) {
+                copyChangedTables(connection);
+            }
+        } catch (JournalReader.JournalGapException e) {
+            LOG.info("Rebuilding, because {}", e.getMessage());
+            needsRebuild = true;
+        }
+    }
+
+    /** Switches to the catalog state {@code stateId}, unless that needs a copy. */
+    private boolean enterState(Connection connection, long stateId) throws SQLException {
+        CatalogState next = CatalogState.findState(connection, stateId)
+                .orElseThrow(() -> new JournalReader.JournalGapException(horizon.position()));
+        if (!adoptDefinition(Installation.readDefinition(context.source())) || !next.continuesState(state)) {
+            return false;
+        }
+        setState(next);
+        return true;
+    }
+
+    /** Returns false if {@code latest} needs a rebuild. */
+    private boolean adoptDefinition(Definition latest) {
+        if (latest.id() != definition.id()) {
+            LOG.info("Rebuilding, because the rules or the schema have changed");
+            needsRebuild = true;
+            return false;
+        }
+        if (!latest.schema().equals(definition.schema())) {
+            sink.updateDefinition(latest);
+            definition = latest;
+        }
+        return true;
+    }
+
+    private void setState(CatalogState next) {
+        state = next;
+        reader = new JournalReader(context.source(), definition.schema(), next, context.spillDirectory());
+    }
+
+    /** Returns false if it stopped before a batch with an unreadable record. */
+    private boolean applyBatches(Connection connection, List<Horizon> horizons) throws SQLException, IOException {
+        reader.readBatches(connection, horizons, new BitSet(), batch -> {
+            context.cancellationCheck().run();
+            if (batch.unreadableTables().isEmpty() && batch.horizon().getNumber() == horizon.getNumber() + 1) {
+                beginBatch(batch);
+                commitBatch(batch.horizon());
+            }
+        });
+        return horizon.equals(horizons.getLast());
+    }
+
+    /** Advances to a new horizon in one batch: from the journal where it explains a relation, otherwise by a copy. */
+    private void copyChangedTables(Connection connection) throws SQLException, IOException {
+        Horizon target;
+        try (PinnedHorizon pinned = PinnedHorizon.open(context.source(), RETRY_TIMEOUT)) {
+            if (!adoptDefinition(pinned.getDefinition())) {
+                return;
+            }
+            target = pinned.getHorizon();
+            CatalogState next = pinned.getCatalogState();
+            BitSet changedTables = new BitSet();
+            for (int table = 0; table < next.tables().size(); table++) {
+                changedTables.set(
+                        table,
+                        !next.tables().get(table).preservesRows(state.tables().get(table)));
+            }
+            // The reader of the old state ignores the records of added partitions, which are copied.
+            reader.readBatches(connection, List.of(horizon, target), changedTables, batch -> {
+                beginBatch(batch);
+                copyRelations(pinned, batch.unreadableTables());
+            });
+            setState(next);
+        }
+        commitBatch(target);
+    }
+
+    /** Copies {@code replacedTables} and the added partitions of the other tables. */
+    private void copyRelations(PinnedHorizon pinned, BitSet replacedTables) throws SQLException {
+        TableCopier copier = new TableCopier(context.source(), pinned);
+        for (int table = 0; table < state.tables().size(); table++) {
+            Set<Long> leafIds = new HashSet<>(
+                    pinned.getCatalogState().tables().get(table).leaves().keySet());
+            if (replacedTables.get(table)) {
+                LOG.info(
+                        "Copying table {}, whose change the journal does not explain",
+                        definition.schema().getTable(table).getDisplayName());
+                sink.replaceTable(table);
+            } else {
+                leafIds.removeAll(state.tables().get(table).leaves().keySet());
+            }
+            copier.addRelations(table, leafIds);
+        }
+        copier.copySerially((table, images) -> {
+            context.cancellationCheck().run();
+            images.forEach(image -> sink.upsertRow(table, image));
+        });
+    }
+
+    private void beginBatch(Batch batch) throws IOException {
+        needsRebuild = true;
+        batch.changes().emitChanges(sink, batch.unreadableTables());
+    }
+
+    private void commitBatch(Horizon next) {
+        sink.commitBatch(next.position());
+        horizon = next;
+        needsRebuild = false;
+    }
+}

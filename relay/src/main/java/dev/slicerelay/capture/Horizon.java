@@ -1,0 +1,24 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Position;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/**
+ * A row of {@code slicerelay.horizon}.
+ *
+ * @param catalogStateId the first horizon of the {@link CatalogState} that holds at this one
+ */
+record Horizon(Position position, long catalogStateId, String snapshot) {
+    static final String COLUMNS = "epoch, number, slicerelay.to_micros(created_at), catalog_state, snapshot::text";
+
+    /** Maps a row of {@link #COLUMNS}. */
+    static Horizon mapRow(ResultSet row) throws SQLException {
+        return new Horizon(
+                new Position(row.getLong(1), row.getLong(2), row.getLong(3)), row.getLong(4), row.getString(5));
+    }
+
+    long getNumber() {
+        return position.horizon();
+    }
+}

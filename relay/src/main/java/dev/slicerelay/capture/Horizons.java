@@ -1,0 +1,131 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads and extends the source's sequence of horizons. */
+public final class Horizons {
+    static final Duration COMMAND_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final String POLL = Sql.loadResource(Horizons.class, "poll-horizon.sql");
+    private static final String INSERT_NEXT =
+            "INSERT INTO slicerelay.horizon (number, epoch, catalog_state, snapshot) SELECT number + 1, epoch, catalog_state, ";
+    private static final String RETURN_INSERTED = " ON CONFLICT DO NOTHING RETURNING " + Horizon.COLUMNS;
+    private static final String FROM_LATEST_IF_CATALOG_MATCHES = """
+             FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest
+            WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types)
+                FROM slicerelay.catalog_state WHERE first_horizon = latest.catalog_state)""";
+
+    private Horizons() {}
+
+    enum Outcome {
+        /** The latest horizon already has every committed record. */
+        CURRENT,
+        APPENDED,
+        /** Another caller has just appended a horizon or is about to. */
+        DEFERRED,
+        /** The next horizon must come from {@link CatalogRecorder}. */
+        CATALOG_CHANGED
+    }
+
+    /**
+     * The result of one poll.
+     *
+     * @param visibleHorizon the latest horizon in the poll's {@code snapshot}
+     * @param latestHorizon the latest horizon that is known to exist after the poll
+     */
+    record Poll(
+            Outcome outcome,
+            long visibleHorizon,
+            long latestHorizon,
+            long epoch,
+            long acceptedMicros,
+            String snapshot) {
+        /** Returns whether {@code latestHorizon} includes every transaction that committed before the poll. */
+        boolean isCovered() {
+            return outcome == Outcome.CURRENT || outcome == Outcome.APPENDED;
+        }
+    }
+
+    /** A snapshot that may become the horizon after {@code previousHorizon}. */
+    record Candidate(long previousHorizon, long catalogStateId, String snapshot) {}
+
+    /** Returns a new horizon that includes every transaction that committed before the call. Needs no relay. */
+    public static Position appendHorizon(Source source) throws SQLException {
+        Installation.requireInstalled(source);
+        return Retries.retryConflicts(COMMAND_RETRY_TIMEOUT, failureCount -> {
+            if (failureCount > 0) {
+                CatalogRecorder.recordCatalog(source, COMMAND_RETRY_TIMEOUT);
+            }
+            try (Connection connection = source.getConnection()) {
+                return insertHorizon(connection, "pg_current_snapshot()" + FROM_LATEST_IF_CATALOG_MATCHES)
+                        .position();
+            }
+        });
+    }
+
+    /** Appends a horizon if there are new records and the latest is older than {@code minimumInterval}. */
+    static Poll pollSource(Connection connection, String coveredSnapshot, Duration minimumInterval)
+            throws SQLException {
+        return Sql.queryFirstRow(
+                        connection,
+                        POLL,
+                        row -> new Poll(
+                                Outcome.valueOf(row.getString(1)),
+                                row.getLong(2),
+                                row.getLong(3),
+                                row.getLong(4),
+                                row.getLong(5),
+                                row.getString(6)),
+                        coveredSnapshot,
+                        minimumInterval.toMillis())
+                .orElseGet(() -> new Poll(Outcome.CATALOG_CHANGED, 0, 0, 0, 0, ""));
+    }
+
+    /** Returns the snapshot of {@code connection}, unless its catalog differs from that of the latest horizon. */
+    static Optional<Candidate> readCandidate(Connection connection) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                "SELECT number, catalog_state, pg_current_snapshot()::text" + FROM_LATEST_IF_CATALOG_MATCHES,
+                row -> new Candidate(row.getLong(1), row.getLong(2), row.getString(3)));
+    }
+
+    /** Stores {@code candidate}, or throws a conflict if its number is taken. */
+    static Horizon appendCandidate(Connection connection, Candidate candidate) throws SQLException {
+        return insertHorizon(
+                connection,
+                "?::pg_snapshot FROM slicerelay.horizon WHERE number = ?",
+                candidate.snapshot(),
+                candidate.previousHorizon());
+    }
+
+    private static Horizon insertHorizon(Connection connection, String snapshotQuery, Object... parameters)
+            throws SQLException {
+        return Sql.queryFirstRow(connection, INSERT_NEXT + snapshotQuery + RETURN_INSERTED, Horizon::mapRow, parameters)
+                .orElseThrow(() ->
+                        Retries.createConflict("a concurrent horizon or catalog change prevented appending a horizon"));
+    }
+
+    /** Returns the stored horizons from {@code first} to {@code last}, inclusive. */
+    static List<Horizon> readRange(Connection connection, long first, long last) throws SQLException {
+        return Sql.queryRows(
+                connection,
+                "SELECT " + Horizon.COLUMNS + " FROM slicerelay.horizon WHERE number BETWEEN ? AND ? ORDER BY number",
+                Horizon::mapRow,
+                first,
+                last);
+    }
+
+    /** Returns the horizon at {@code position}. It exists exactly if the journal has every record after it. */
+    static Optional<Horizon> findHorizon(Connection connection, Position position) throws SQLException {
+        return readRange(connection, position.horizon(), position.horizon()).stream()
+                .filter(horizon -> horizon.position().equals(position))
+                .findFirst();
+    }
+}

@@ -1,0 +1,117 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.RulesCompiler;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
+public final class Installation {
+    private static final int FORMAT_VERSION = 1;
+
+    private Installation() {}
+
+    record StoredRules(String text, String bindings, long revision) {
+        Compilation compileRules(Connection connection) throws SQLException {
+            return RulesCompiler.compile(connection, RulesFile.parse(text), bindings);
+        }
+    }
+
+    public static void requireInstalled(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            readRules(connection);
+        }
+    }
+
+    /** Compiles the installed rules against the current catalog. */
+    public static Definition readDefinition(Source source) throws SQLException {
+        try (Connection connection = Sessions.openSnapshotSession(source)) {
+            return readRules(connection).compileRules(connection).definition();
+        }
+    }
+
+    /** Returns the bindings of the installed rules, or nothing before the first {@code init}. */
+    public static Optional<String> readBindings(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return findRules(connection).map(StoredRules::bindings);
+        }
+    }
+
+    public static History readHistory(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            readRules(connection);
+            return readHistory(connection);
+        }
+    }
+
+    static History readHistory(Connection connection) throws SQLException {
+        record Epoch(long id, long lastHorizon, long acceptedMicros) {}
+        List<Epoch> epochs = Sql.queryRows(
+                connection, """
+                SELECT id, coalesce(lead(first_horizon) OVER (ORDER BY first_horizon) - 1, ?),
+                    slicerelay.to_micros(history_accepted_at)
+                FROM slicerelay.epoch, slicerelay.installation""", row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3)), Long.MAX_VALUE);
+        return new History(
+                epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
+                epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros());
+    }
+
+    static boolean hasSchema(Connection connection) throws SQLException {
+        Optional<Map.Entry<Boolean, String>> access =
+                Sql.queryFirstRow(connection, """
+                SELECT pg_has_role(c.relowner, 'USAGE'), c.relowner::regrole::text
+                FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+                WHERE n.nspname = 'slicerelay' AND c.relname = 'installation'""", row -> Map.entry(row.getBoolean(1), row.getString(2)));
+        if (access.isPresent() && !access.get().getKey()) {
+            throw new ConfigurationException("slicerelay was installed by the role "
+                    + access.get().getValue() + "; connect as that role or as a member of it");
+        }
+        return access.isPresent();
+    }
+
+    static Optional<StoredRules> findRules(Connection connection) throws SQLException {
+        if (!hasSchema(connection)) {
+            return Optional.empty();
+        }
+        for (int version :
+                Sql.queryRows(connection, "SELECT format_version FROM slicerelay.installation", row -> row.getInt(1))) {
+            if (version != FORMAT_VERSION) {
+                throw new ConfigurationException("the source's slicerelay schema has format version " + version
+                        + ", but this program reads version " + FORMAT_VERSION + "; use the release that installed it");
+            }
+        }
+        return Sql.queryFirstRow(
+                connection,
+                "SELECT rules, bindings, rules_revision FROM slicerelay.installation WHERE rules IS NOT NULL",
+                row -> new StoredRules(row.getString(1), row.getString(2), row.getLong(3)));
+    }
+
+    static StoredRules readRules(Connection connection) throws SQLException {
+        return findRules(connection)
+                .orElseThrow(
+                        () -> new ConfigurationException(
+                                "slicerelay is not installed in this database; run: slicerelay init --source URL --rules FILE"));
+    }
+
+    /** Refuses a schema that a dump copied, because its transaction ids are not comparable with the cluster's. */
+    static void requireSameOrigin(Connection connection) throws SQLException {
+        if (Sql.queryFirstRow(
+                        connection,
+                        "SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1",
+                        row -> row.getBoolean(1))
+                .orElse(false)) {
+            throw new ConfigurationException(
+                    "the source was restored from a dump, copied or upgraded, so it has a new history;"
+                            + " once its data is complete, run: slicerelay accept-history --source URL");
+        }
+    }
+}

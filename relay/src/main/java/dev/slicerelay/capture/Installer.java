@@ -1,0 +1,128 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.RulesCompiler;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Creates, changes and removes capture in a source while its writers keep working. */
+public final class Installer {
+    private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(10);
+    private static final List<String> SCHEMA_SCRIPTS =
+            List.of("create-tables.sql", "create-trigger-functions.sql", "create-horizon-functions.sql");
+
+    private final Source source;
+
+    public Installer(Source source) {
+        this.source = source;
+    }
+
+    /**
+     * Installs or replaces the rules, which take effect at one horizon. Invalid rules change nothing.
+     *
+     * @param extraScripts idempotent SQL that creates the objects of other packages in the schema {@code slicerelay}
+     */
+    public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
+        try (Connection connection = openExclusiveSession()) {
+            boolean hasSchema = Installation.hasSchema(connection);
+            Compilation compilation = compileRules(rules);
+            if (hasSchema) {
+                Installation.requireSameOrigin(connection);
+            } else {
+                createSchema(connection);
+            }
+            for (String script : extraScripts) {
+                Sql.executeScript(connection, script);
+            }
+            // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
+            // unavailable.
+            Triggers triggers = new Triggers(connection, LOCK_RETRY_TIMEOUT);
+            long[] tableIds = Triggers.getTableIds(compilation.definition());
+            triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
+            Sql.executeUpdate(connection, """
+                    UPDATE slicerelay.installation SET rules = new_rules, bindings = new_bindings, rules_revision = rules_revision + 1
+                    FROM (VALUES (?, ?)) input(new_rules, new_bindings)
+                    WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)""", rules.text(), compilation.bindings());
+            CatalogRecorder.recordCatalog(source, LOCK_RETRY_TIMEOUT);
+            triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
+            return compilation.definition();
+        }
+    }
+
+    /** Removes the triggers and the schema. Returns false if nothing was installed. */
+    public boolean uninstall() throws SQLException {
+        try (Connection connection = openExclusiveSession()) {
+            if (!Installation.hasSchema(connection)) {
+                return false;
+            }
+            // Without rules, running relays stop instead of recreating the triggers.
+            Sql.executeUpdate(
+                    connection, "UPDATE slicerelay.installation SET rules = NULL, rules_revision = rules_revision + 1");
+            new Triggers(connection, LOCK_RETRY_TIMEOUT)
+                    .dropTriggers(Triggers.findOtherCapturedTables(connection, new long[0]));
+            Sql.executeScript(connection, "SET lock_timeout = '200ms'");
+            Retries.retryConflicts(
+                    LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, "DROP SCHEMA slicerelay CASCADE"));
+            return true;
+        }
+    }
+
+    /** Makes the source's current content authoritative for offices whose positions belong to another history. */
+    public void acceptHistory() throws SQLException {
+        try (Connection connection = openExclusiveSession()) {
+            Installation.readRules(connection);
+            String script = Sql.loadResource(Installer.class, "accept-history.sql");
+            Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, script));
+        }
+    }
+
+    private Compilation compileRules(RulesFile rules) throws SQLException {
+        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
+            return RulesCompiler.rebind(
+                    snapshot,
+                    rules,
+                    Installation.findRules(snapshot)
+                            .map(Installation.StoredRules::bindings)
+                            .orElse(null));
+        }
+    }
+
+    private static void createSchema(Connection connection) throws SQLException {
+        try {
+            Sql.executeScript(
+                    connection,
+                    SCHEMA_SCRIPTS.stream()
+                            .map(name -> Sql.loadResource(Installer.class, name))
+                            .collect(Collectors.joining("\n", "BEGIN;\n", "COMMIT")));
+        } catch (SQLException e) {
+            switch (String.valueOf(e.getSQLState())) {
+                case "42501" ->
+                    throw new ConfigurationException(
+                            "this role cannot create the schema slicerelay; GRANT CREATE ON DATABASE to it ("
+                                    + e.getMessage() + ")",
+                            e);
+                case "42P06" ->
+                    throw new ConfigurationException(
+                            "the source has a schema named slicerelay that init did not create; rename or drop it", e);
+                default -> throw e;
+            }
+        }
+    }
+
+    /** Opens a session that excludes other installers until it is closed. */
+    private Connection openExclusiveSession() throws SQLException {
+        return Retries.retryConflicts(
+                LOCK_RETRY_TIMEOUT,
+                _ -> Sessions.openSession(
+                        source,
+                        "SET lock_timeout = '10s'; SELECT pg_advisory_lock(hashtextextended('slicerelay installer', 0))"));
+    }
+}

@@ -1,0 +1,136 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Holds one relay's lease on the journal, and reclaims what no lease needs. Every relay runs one, on its own thread.
+ * Leases affect only how often a relay must rebuild: readers detect a gap by themselves.
+ */
+final class JournalMaintainer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalMaintainer.class);
+    private static final long MAX_PERIOD_MILLIS = 5_000;
+    private static final long MAX_ROTATION_INTERVAL_MILLIS = 30_000;
+    private static final long NO_LEASE = -1;
+
+    private final Source source;
+    private final String readerName;
+    private final Duration retention;
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("journal-maintenance").daemon().factory());
+
+    private volatile @Nullable Progress durableProgress;
+    private volatile @Nullable Progress readProgress;
+    private volatile boolean reading;
+
+    // Guarded by this.
+    private Progress storedLease = new Progress(NO_LEASE, 0);
+
+    private record Progress(long horizon, long nanos) {
+        boolean isYoungerThan(Duration age) {
+            return System.nanoTime() - nanos < age.toNanos();
+        }
+    }
+
+    JournalMaintainer(Source source, String readerName, Duration retention) {
+        this.source = source;
+        this.readerName = readerName;
+        this.retention = retention;
+    }
+
+    void start() {
+        long periodMillis = Math.clamp(retention.toMillis() / 8, 1, MAX_PERIOD_MILLIS);
+        var _ = executor.scheduleWithFixedDelay(
+                this::maintainJournal, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    void setDurableHorizon(long horizon) {
+        durableProgress = new Progress(horizon, System.nanoTime());
+    }
+
+    /** Keeps the records after {@code horizon} until {@link #finishRead}, however long a table copy takes. */
+    void beginRead(long horizon) {
+        readProgress = new Progress(horizon, System.nanoTime());
+        reading = true;
+    }
+
+    void finishRead(long horizon) {
+        readProgress = new Progress(horizon, System.nanoTime());
+        reading = false;
+    }
+
+    /** Leases the latest horizon immediately, in place of the checkpoint that the rebuild discards. */
+    void beginRebuild(Connection connection) throws SQLException {
+        durableProgress = null;
+        beginRead(Sql.queryRows(connection, "SELECT max(number) FROM slicerelay.horizon", row -> row.getLong(1))
+                .getFirst());
+        renewLease(connection);
+    }
+
+    /** Ends a read that failed, without extending the lease. */
+    void abortRead() {
+        reading = false;
+    }
+
+    private void maintainJournal() {
+        try (Connection connection = source.getConnection()) {
+            if (!renewLease(connection)) {
+                return;
+            }
+            // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
+            Sql.executeUpdate(connection, Sql.loadResource(JournalMaintainer.class, "prune-horizons.sql"));
+            Sql.executeUpdate(connection, """
+                    SELECT slicerelay.truncate_segment(segment)
+                    FROM slicerelay.installation, generate_series(0, 3) segment WHERE segment <> active_segment""");
+            Sql.executeUpdate(
+                    connection,
+                    "SELECT slicerelay.rotate_journal(? * interval '1 millisecond')",
+                    Math.min(MAX_ROTATION_INTERVAL_MILLIS, retention.toMillis() / 4));
+        } catch (SQLException e) {
+            boolean expected = executor.isShutdown() || Retries.isConflict(e) || Sessions.isConnectionFailure(e);
+            LOG.atLevel(expected ? Level.DEBUG : Level.WARN)
+                    .log("Journal maintenance failed and will be retried: {}", e.getMessage());
+        }
+    }
+
+    /** Returns false if this relay needs no record. */
+    private synchronized boolean renewLease(Connection connection) throws SQLException {
+        long horizon = chooseLeasedHorizon();
+        if (horizon == NO_LEASE) {
+            return false;
+        }
+        if (horizon != storedLease.horizon() || !storedLease.isYoungerThan(retention.dividedBy(8))) {
+            Sql.executeUpdate(connection, """
+                    INSERT INTO slicerelay.journal_lease VALUES (?, ?, now() + ? * interval '1 millisecond')
+                    ON CONFLICT (reader) DO UPDATE SET horizon = excluded.horizon, expires_at = excluded.expires_at""", readerName, horizon, retention.toMillis());
+            storedLease = new Progress(horizon, System.nanoTime());
+        }
+        return true;
+    }
+
+    /** A relay that no longer checkpoints keeps only its unread records, and one that no longer reads keeps none. */
+    private long chooseLeasedHorizon() {
+        Progress durable = durableProgress;
+        if (durable != null && durable.isYoungerThan(retention)) {
+            return durable.horizon();
+        }
+        Progress read = readProgress;
+        return read != null && (reading || read.isYoungerThan(retention)) ? read.horizon() : NO_LEASE;
+    }
+
+    /** Leaves the lease in place, so that a restart within the retention resumes from the checkpoint. */
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

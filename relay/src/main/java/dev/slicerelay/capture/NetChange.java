@@ -1,0 +1,160 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net effect of a batch's change records, in bounded memory.
+ *
+ * <p>The order of records is not the order of versions: an application trigger that updates its row again is journaled
+ * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
+ * leaves for each key at most the version before the batch (negative) and the version after it (positive).
+ *
+ * <p>Past the memory limit, the counts are partitioned into files by key, and each file is then reduced by itself.
+ */
+final class NetChange implements Closeable {
+    private static final int PARTITION_BITS = 6;
+    private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+    private static final int MAX_DEPTH = 3;
+    private static final int ENTRY_OVERHEAD_BYTES = 80;
+
+    private final Schema schema;
+    private final Path spillDirectory;
+    private final long memoryLimit;
+    private final int depth;
+    private final Object2IntLinkedOpenHashMap<TableBytes> counts = new Object2IntLinkedOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<RowReader> readers = new Int2ObjectOpenHashMap<>();
+    private final List<SpillFile> partitions = new ArrayList<>();
+    private long memoryBytes;
+
+    NetChange(Schema schema, Path spillDirectory, long memoryLimit) {
+        this(schema, spillDirectory, memoryLimit, 0);
+    }
+
+    private NetChange(Schema schema, Path spillDirectory, long memoryLimit, int depth) {
+        this.schema = schema;
+        this.spillDirectory = spillDirectory;
+        this.memoryLimit = memoryLimit;
+        this.depth = depth;
+    }
+
+    void addImage(int table, byte[] image, int count) throws IOException {
+        TableBytes row = new TableBytes(table, image);
+        int previousCount = counts.addTo(row, count);
+        if (previousCount == 0) {
+            memoryBytes += image.length + ENTRY_OVERHEAD_BYTES;
+        } else if (previousCount + count == 0) {
+            counts.removeInt(row);
+            memoryBytes -= image.length + ENTRY_OVERHEAD_BYTES;
+        }
+        if (memoryBytes > memoryLimit && depth < MAX_DEPTH) {
+            spillCounts();
+        }
+    }
+
+    /** Makes at most one call to {@code sink} for each key, and none for {@code skippedTables}. */
+    void emitChanges(ChangeSink sink, BitSet skippedTables) throws IOException {
+        if (partitions.isEmpty()) {
+            emitCounts(sink, skippedTables);
+            return;
+        }
+        spillCounts();
+        for (SpillFile partition : partitions) {
+            try (NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1)) {
+                partition.replayEntries(reduced);
+                partition.close();
+                reduced.emitChanges(sink, skippedTables);
+            }
+        }
+    }
+
+    private void emitCounts(ChangeSink sink, BitSet skippedTables) {
+        Set<TableBytes> upsertedKeys = new ObjectOpenHashSet<>(counts.size());
+        List<TableBytes> oldKeys = new ArrayList<>();
+        counts.object2IntEntrySet().fastForEach(entry -> {
+            TableBytes row = entry.getKey();
+            if (skippedTables.get(row.table)) {
+                return;
+            }
+            if (entry.getIntValue() > 0) {
+                upsertedKeys.add(extractKey(row));
+                sink.upsertRow(row.table, row.bytes);
+            } else {
+                oldKeys.add(extractKey(row));
+            }
+        });
+        for (TableBytes key : oldKeys) {
+            if (!upsertedKeys.contains(key)) {
+                sink.deleteRow(key.table, key.bytes);
+            }
+        }
+    }
+
+    private void spillCounts() throws IOException {
+        while (partitions.size() < PARTITION_COUNT) {
+            partitions.add(new SpillFile(spillDirectory));
+        }
+        for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
+            TableBytes row = entry.getKey();
+            int partition = (extractKey(row).hash >>> (depth * PARTITION_BITS)) & (PARTITION_COUNT - 1);
+            partitions.get(partition).appendEntry(row.table, row.bytes, entry.getIntValue());
+        }
+        counts.clear();
+        memoryBytes = 0;
+    }
+
+    private TableBytes extractKey(TableBytes row) {
+        Table table = schema.getTable(row.table);
+        RowReader reader = readers.computeIfAbsent(row.table, (int _) -> new RowReader(table.columns()));
+        return new TableBytes(row.table, RowWriter.encodeKey(table, reader.wrap(row.bytes)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SpillFile partition : partitions) {
+            partition.close();
+        }
+    }
+
+    /** An image or a key, compared by content. */
+    private static final class TableBytes {
+        private final int table;
+        private final byte[] bytes;
+        private final int hash;
+
+        TableBytes(int table, byte[] bytes) {
+            this.table = table;
+            this.bytes = bytes;
+            hash = (int) Hashing.addBytes(table, bytes, 0, bytes.length);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof TableBytes that
+                    && hash == that.hash
+                    && table == that.table
+                    && Arrays.equals(bytes, that.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
+ * rewrites, which are not MVCC-safe, so it delays DDL on them until it is closed. Not thread-safe.
+ */
+public final class PinnedHorizon implements AutoCloseable {
+    /** After so many lost races for the next horizon number, polling relays are asked to leave it free. */
+    private static final int FAILURES_BEFORE_RESERVATION = 3;
+
+    private final Connection connection;
+    private final Horizon horizon;
+    private final String lockStatement;
+    private final CatalogState state;
+    private final Definition definition;
+
+    private PinnedHorizon(Connection connection, Horizon horizon, String lockStatement) throws SQLException {
+        this.connection = connection;
+        this.horizon = horizon;
+        this.lockStatement = lockStatement;
+        state = CatalogState.findState(connection, horizon.catalogStateId()).orElseThrow();
+        definition = Installation.readRules(connection).compileRules(connection).definition();
+        if (definition.id() != state.definitionId()) {
+            throw new ConfigurationException("another release of slicerelay compiled the installed rules differently;"
+                    + " use one release for all relays, and run its init command");
+        }
+    }
+
+    /** Pins a new horizon. Its queries have no timeout. */
+    public static PinnedHorizon open(Source source) throws SQLException {
+        PinnedHorizon pinned = open(source, Horizons.COMMAND_RETRY_TIMEOUT);
+        pinned.connection.setNetworkTimeout(Runnable::run, 0);
+        return pinned;
+    }
+
+    static PinnedHorizon open(Source source, Duration retryTimeout) throws SQLException {
+        Connection snapshot = Sessions.openSnapshotSession(source);
+        try (Connection writer = source.openConnection()) {
+            Installation.readRules(writer);
+            return Retries.retryConflicts(retryTimeout, failureCount -> {
+                if (Horizons.readCandidate(writer).isEmpty()) {
+                    CatalogRecorder.recordCatalog(source, retryTimeout);
+                }
+                try {
+                    return pinSnapshot(snapshot, writer, failureCount >= FAILURES_BEFORE_RESERVATION);
+                } catch (SQLException e) {
+                    if (Retries.isConflict(e)) {
+                        snapshot.rollback();
+                    }
+                    throw e;
+                }
+            });
+        } catch (SQLException | RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
+    }
+
+    private static PinnedHorizon pinSnapshot(Connection snapshot, Connection writer, boolean reservesNumber)
+            throws SQLException {
+        record Locks(long catalogStateId, String statement) {}
+        // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
+        Locks locks = Sql.queryRows(writer, """
+                SELECT first_horizon, (
+                    SELECT coalesce('LOCK TABLE ' || string_agg('ONLY ' || oid::regclass, ', ') || ' IN ACCESS SHARE MODE NOWAIT', '')
+                    FROM pg_class WHERE oid = ANY (relations) AND oid IN (SELECT relation FROM slicerelay.capture_trigger))
+                FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1""", row -> new Locks(row.getLong(1), row.getString(2)))
+                .getFirst();
+        // LOCK takes no snapshot, so the transaction's snapshot is later than the locks.
+        Sql.executeScript(snapshot, locks.statement());
+        if (reservesNumber) {
+            Sql.executeUpdate(
+                    writer,
+                    "UPDATE slicerelay.installation SET reserved_until = clock_timestamp() + interval '2 seconds'");
+        }
+        Horizon horizon;
+        try {
+            horizon = Horizons.appendCandidate(
+                    writer,
+                    Horizons.readCandidate(snapshot)
+                            .filter(candidate -> candidate.catalogStateId() == locks.catalogStateId())
+                            .orElseThrow(() ->
+                                    Retries.createConflict("the catalog changed while the tables were being locked")));
+        } finally {
+            if (reservesNumber) {
+                Sql.executeUpdate(writer, "UPDATE slicerelay.installation SET reserved_until = NULL");
+            }
+        }
+        return new PinnedHorizon(snapshot, horizon, locks.statement());
+    }
+
+    public Position getPosition() {
+        return horizon.position();
+    }
+
+    public Definition getDefinition() {
+        return definition;
+    }
+
+    /** Returns the transaction's connection. The caller may create temporary tables, and must not end the transaction. */
+    public Connection getConnection() {
+        return connection;
+    }
+
+    /** Streams the rows of {@code query}, which selects the replicated columns of {@code table} in order, as images. */
+    public void streamRows(int table, String query, Consumer<byte[]> images) throws SQLException {
+        streamRows(connection, CopyText.forRows(definition.schema(), table), query, images);
+    }
+
+    static void streamRows(Connection connection, CopyText parser, String query, Consumer<byte[]> images)
+            throws SQLException {
+        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            images.accept(parser.parseLine(line));
+        }
+    }
+
+    Horizon getHorizon() {
+        return horizon;
+    }
+
+    CatalogState getCatalogState() {
+        return state;
+    }
+
+    /**
+     * Returns the SQL that gives another transaction this snapshot and these locks. Without its own locks, that
+     * transaction could wait behind DDL that waits for this one: a deadlock that PostgreSQL cannot detect.
+     */
+    String exportSnapshot() throws SQLException {
+        return Sql.queryRows(
+                                connection,
+                                "SELECT format('SET TRANSACTION SNAPSHOT %L;', pg_export_snapshot())",
+                                row -> row.getString(1))
+                        .getFirst()
+                + lockStatement;
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

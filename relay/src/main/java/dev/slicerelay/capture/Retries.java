@@ -1,0 +1,50 @@
+package dev.slicerelay.capture;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Repeats work on the source that lost a race or timed out on a lock. */
+final class Retries {
+    /** Serialization failure, deadlock, lock timeout, duplicate key, and a concurrently renamed table or schema. */
+    private static final Set<String> CONFLICT_STATES = Set.of("40001", "40P01", "55P03", "23505", "42P01", "3F000");
+
+    private static final long MAX_BACKOFF_MILLIS = 1000;
+
+    private Retries() {}
+
+    @FunctionalInterface
+    interface Attempt<T> {
+        T runAttempt(int failureCount) throws SQLException;
+    }
+
+    /** Returns the first successful result of {@code attempt}, or throws its last conflict after {@code timeout}. */
+    static <T> T retryConflicts(Duration timeout, Attempt<T> attempt) throws SQLException {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (int failureCount = 0; ; failureCount++) {
+            try {
+                return attempt.runAttempt(failureCount);
+            } catch (SQLException e) {
+                if (!isConflict(e)
+                        || System.nanoTime() - deadline >= 0
+                        || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+            long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 8L << Math.min(failureCount, 16));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
+                    ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
+        }
+    }
+
+    static boolean isConflict(SQLException error) {
+        return CONFLICT_STATES.contains(String.valueOf(error.getSQLState()));
+    }
+
+    static SQLException createConflict(String message) {
+        return new SQLException(message, "40001");
+    }
+}

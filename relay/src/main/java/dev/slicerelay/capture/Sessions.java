@@ -1,0 +1,38 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Opens the dedicated connections of this package. */
+final class Sessions {
+    /** Ends the session of a paused client, which would otherwise keep its locks and its snapshot without limit. */
+    private static final String TIMEOUTS =
+            "SET tcp_user_timeout = '2min'; SET idle_in_transaction_session_timeout = '10min';";
+
+    private Sessions() {}
+
+    static Connection openSession(Source source, String settings) throws SQLException {
+        Connection connection = source.openConnection();
+        try {
+            Sql.executeScript(connection, TIMEOUTS + settings);
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    /** Returns whether {@code error} is a connection exception, or reports a server shutdown or start-up. */
+    static boolean isConnectionFailure(SQLException error) {
+        return String.valueOf(error.getSQLState()).matches("08...|57P..");
+    }
+
+    /** Opens a connection whose next statement begins a repeatable-read transaction. */
+    static Connection openSnapshotSession(Source source) throws SQLException {
+        Connection connection = openSession(source, "SET default_transaction_isolation = 'repeatable read'");
+        connection.setAutoCommit(false);
+        return connection;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of capture, read from the source alone.
+ *
+ * @param latestHorizon {@link Position#NONE} if there is none
+ * @param journalAge the age of the oldest horizon that the journal continues from, or zero if the journal is empty
+ * @param pendingChanges whether a change has committed after {@code latestHorizon}
+ * @param oldestTransaction the oldest open writing transaction that this role may see
+ * @param blockedReason why no horizon can be appended, with the fix
+ * @param nowMicros the source's clock
+ */
+public record SourceStatus(
+        Position latestHorizon,
+        long journalBytes,
+        Duration journalAge,
+        boolean pendingChanges,
+        @Nullable OpenTransaction oldestTransaction,
+        @Nullable String blockedReason,
+        History history,
+        long nowMicros) {
+
+    /** An open transaction. A prepared one has the {@code pid} 0. */
+    public record OpenTransaction(int pid, Duration age) {}
+
+    public static SourceStatus read(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            Installation.readRules(connection);
+            String blockedReason = Horizons.readCandidate(connection).isPresent() ? null : findBlockedReason(source);
+            History history = Installation.readHistory(connection);
+            return Sql.queryRows(
+                            connection,
+                            Sql.loadResource(SourceStatus.class, "read-status.sql"),
+                            row -> new SourceStatus(
+                                    new Position(row.getLong(1), row.getLong(2), row.getLong(3)),
+                                    row.getLong("journal_bytes"),
+                                    readDuration(row, "journal_age_micros"),
+                                    row.getBoolean("pending_changes"),
+                                    row.getObject("pid") == null
+                                            ? null
+                                            : new OpenTransaction(
+                                                    row.getInt("pid"), readDuration(row, "transaction_age_micros")),
+                                    blockedReason,
+                                    history,
+                                    row.getLong("now_micros")))
+                    .getFirst();
+        }
+    }
+
+    private static Duration readDuration(ResultSet row, String label) throws SQLException {
+        return Duration.of(Math.max(0, row.getLong(label)), ChronoUnit.MICROS);
+    }
+
+    private static @Nullable String findBlockedReason(Source source) throws SQLException {
+        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
+            Installation.requireSameOrigin(snapshot);
+            Definition definition =
+                    Installation.readRules(snapshot).compileRules(snapshot).definition();
+            List<String> tables = Triggers.findUncapturedTables(snapshot, Triggers.getTableIds(definition));
+            return tables.isEmpty()
+                    ? null
+                    : "the capture trigger of " + String.join(", ", tables)
+                            + " is missing or disabled; a running relay repairs it once the open transactions on the table have ended";
+        } catch (ConfigurationException e) {
+            return e.getMessage();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.postgresql.PGConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies relations at a pinned horizon, in ranges of pages that several connections read in parallel. */
+final class TableCopier {
+    private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
+    private static final int MAX_CONNECTIONS = 8;
+    private static final long PAGES_PER_RANGE = 2048;
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    private final Source source;
+    private final PinnedHorizon pinned;
+    private final Queue<PageRange> ranges = new ConcurrentLinkedQueue<>();
+    private long totalPageCount;
+
+    @FunctionalInterface
+    interface BlockConsumer {
+        void acceptRows(int table, List<byte[]> images);
+    }
+
+    private record Relation(long id, String sqlName, long pageCount) {}
+
+    private record PageRange(int table, Relation relation, long firstPage) {}
+
+    TableCopier(Source source, PinnedHorizon pinned) {
+        this.source = source;
+        this.pinned = pinned;
+    }
+
+    /** Schedules the leaf relations {@code leafIds} of the table at index {@code table}. */
+    void addRelations(int table, Set<Long> leafIds) throws SQLException {
+        if (leafIds.isEmpty()) {
+            return;
+        }
+        List<Relation> relations = Sql.queryRows(
+                pinned.getConnection(),
+                "SELECT id, id::regclass::text, pg_relation_size(id) / current_setting('block_size')::integer FROM unnest(?::oid[]) id",
+                row -> new Relation(row.getLong(1), row.getString(2), row.getLong(3)),
+                (Object) leafIds.stream().mapToLong(Long::longValue).toArray());
+        for (Relation relation : relations) {
+            totalPageCount += relation.pageCount();
+            for (long page = 0; page < relation.pageCount(); page += PAGES_PER_RANGE) {
+                ranges.add(new PageRange(table, relation, page));
+            }
+        }
+    }
+
+    /** Copies the scheduled relations on the calling thread. */
+    void copySerially(BlockConsumer consumer) throws SQLException {
+        copyRanges(pinned.getConnection(), consumer);
+    }
+
+    /** Copies the scheduled relations on several threads, all of which have ended when this method returns. */
+    void copyInParallel(BlockConsumer consumer) throws SQLException {
+        // Interleaving the relations keeps the threads from contending for one table of the consumer.
+        List<PageRange> interleaved = ranges.stream()
+                .sorted(Comparator.comparingDouble(
+                        range -> (double) range.firstPage() / range.relation().pageCount()))
+                .toList();
+        ranges.clear();
+        ranges.addAll(interleaved);
+        long connectionCount = Math.min(
+                Math.min(MAX_CONNECTIONS, Runtime.getRuntime().availableProcessors()),
+                Math.ceilDiv(totalPageCount, PAGES_PER_RANGE));
+        String importScript = pinned.exportSnapshot();
+        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("copy-", 1).factory())) {
+            List<Future<?>> workers = new ArrayList<>();
+            for (long index = 1; index < connectionCount; index++) {
+                workers.add(executor.submit(() -> {
+                    runWorker(importScript, consumer);
+                    return true;
+                }));
+            }
+            copySerially(consumer);
+            for (Future<?> worker : workers) {
+                worker.get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof SQLException cause) {
+                throw new SQLException(cause.getMessage(), cause.getSQLState(), e);
+            }
+            throw new IllegalStateException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("the table copy was interrupted", e);
+        }
+    }
+
+    /** A worker that gets no connection or no lock leaves its share to the others. */
+    private void runWorker(String importScript, BlockConsumer consumer) throws SQLException {
+        boolean started = false;
+        try (Connection connection = Sessions.openSnapshotSession(source)) {
+            Sql.executeScript(connection, importScript);
+            started = true;
+            copyRanges(connection, consumer);
+        } catch (SQLException e) {
+            if (started) {
+                throw e;
+            }
+            LOG.info("Copying with one connection fewer: {}", e.getMessage());
+        }
+    }
+
+    private void copyRanges(Connection connection, BlockConsumer consumer) throws SQLException {
+        try {
+            Sql.executeScript(
+                    connection, "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0");
+            for (PageRange range = ranges.poll(); range != null; range = ranges.poll()) {
+                copyRange(connection, range, consumer);
+            }
+        } finally {
+            // After a failure, this stops the other threads.
+            ranges.clear();
+        }
+    }
+
+    private void copyRange(Connection connection, PageRange range, BlockConsumer consumer) throws SQLException {
+        Schema schema = pinned.getDefinition().schema();
+        Relation relation = range.relation();
+        StringJoiner columns = new StringJoiner(", ");
+        for (Column column : schema.getTable(range.table()).columns()) {
+            columns.add(connection.unwrap(PGConnection.class).escapeIdentifier(column.name()));
+        }
+        String query = "SELECT " + columns + " FROM ONLY " + relation.sqlName() + " WHERE ctid >= '("
+                + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
+        BlockBuffer buffer = new BlockBuffer(range.table(), consumer);
+        PinnedHorizon.streamRows(connection, CopyText.forRows(schema, range.table()), query, buffer::addImage);
+        buffer.flushBlock();
+        // A table lock does not prevent renaming the table's schema, after which the name may denote another table.
+        if (!Sql.queryRows(connection, "SELECT ?::regclass::oid", row -> row.getLong(1), relation.sqlName())
+                .contains(relation.id())) {
+            throw Retries.createConflict("the schema of table " + relation.sqlName() + " was renamed during its copy");
+        }
+    }
+
+    private static final class BlockBuffer {
+        private final int table;
+        private final BlockConsumer consumer;
+        private List<byte[]> images = new ArrayList<>();
+        private long byteCount;
+
+        BlockBuffer(int table, BlockConsumer consumer) {
+            this.table = table;
+            this.consumer = consumer;
+        }
+
+        void addImage(byte[] image) {
+            images.add(image);
+            byteCount += image.length;
+            if (byteCount >= BLOCK_BYTES) {
+                flushBlock();
+            }
+        }
+
+        void flushBlock() {
+            if (!images.isEmpty()) {
+                consumer.acceptRows(table, images);
+                images = new ArrayList<>(images.size());
+                byteCount = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog facts that reveal a change of a table's rows that fired no trigger.
+ *
+ * @param leaves the relations that store the rows, by object id: the partitions, or the table itself
+ * @param typeVersions one entry for each enum label and composite type that the columns use
+ * @param firstReliableXid records of earlier transactions may have an obsolete text form. ALTER TYPE locks no table, so
+ *     a writer can commit such a record after the type has changed.
+ */
+record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, long firstReliableXid) {
+    private static final String READ_LEAVES = Sql.loadResource(TableFingerprint.class, "read-fingerprints.sql");
+    private static final String READ_TYPE_VERSIONS = Sql.loadResource(TableFingerprint.class, "read-type-versions.sql");
+
+    /**
+     * A relation that stores rows.
+     *
+     * @param version the file node, the trigger's version and the column types
+     * @param columnIds for each field of a change record, the attribute number in the root table
+     */
+    record Leaf(String version, List<Integer> columnIds) {}
+
+    /** Reads the fingerprint in the snapshot of {@code connection}. {@code previous} is the last stored one. */
+    static TableFingerprint readFingerprint(Connection connection, long tableId, @Nullable TableFingerprint previous)
+            throws SQLException {
+        Map<Long, Leaf> leaves = Sql.queryRows(
+                        connection,
+                        READ_LEAVES,
+                        row -> Map.entry(row.getLong(1), new Leaf(row.getString(2), List.of((Integer[])
+                                row.getArray(3).getArray()))),
+                        tableId)
+                .stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        Set<String> typeVersions =
+                Set.copyOf(Sql.queryRows(connection, READ_TYPE_VERSIONS, row -> row.getString(1), tableId));
+        long firstReliableXid = previous == null ? 0 : previous.firstReliableXid;
+        if (previous != null && !typeVersions.containsAll(previous.typeVersions)) {
+            firstReliableXid = Sql.queryRows(
+                            connection, "SELECT pg_current_xact_id()::text::bigint", row -> row.getLong(1))
+                    .getFirst();
+        }
+        return new TableFingerprint(tableId, leaves, typeVersions, firstReliableXid);
+    }
+
+    /** Returns whether the journal explains every change to the leaves of {@code earlier}. Leaves may have been added. */
+    boolean preservesRows(TableFingerprint earlier) {
+        return firstReliableXid == earlier.firstReliableXid
+                && typeVersions.containsAll(earlier.typeVersions)
+                && leaves.entrySet().containsAll(earlier.leaves.entrySet());
+    }
+}

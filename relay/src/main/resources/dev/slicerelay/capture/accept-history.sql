@@ -1,0 +1,15 @@
+DO $$
+BEGIN
+    UPDATE slicerelay.installation SET history_accepted_at = clock_timestamp();
+    -- After a dump and restore, the stored transaction ids and object ids belong to another cluster.
+    IF (SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) THEN
+        SET LOCAL lock_timeout = '200ms';
+        TRUNCATE slicerelay.journal_0, slicerelay.journal_1, slicerelay.journal_2, slicerelay.journal_3;
+        INSERT INTO slicerelay.epoch (first_horizon, origin)
+        SELECT greatest(max(number), (SELECT max(first_horizon) FROM slicerelay.epoch)) + 1, slicerelay.get_origin()
+        FROM slicerelay.horizon;
+        DELETE FROM slicerelay.horizon;
+        DELETE FROM slicerelay.catalog_state;
+        DELETE FROM slicerelay.journal_lease;
+    END IF;
+END $$

@@ -1,0 +1,102 @@
+CREATE FUNCTION slicerelay.to_micros(instant timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
+    SELECT (extract(epoch FROM instant) * 1000000)::bigint
+$$;
+
+CREATE FUNCTION slicerelay.get_origin() RETURNS text LANGUAGE sql AS $$
+    SELECT concat_ws('/', system_identifier, oid, 'slicerelay.horizon'::regclass::oid)
+    FROM pg_control_system(), pg_database WHERE datname = current_database()
+$$;
+
+-- Changes with every write to a catalog row that describes the given objects, with the rules, and with each run of the
+-- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
+CREATE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[]) RETURNS bigint LANGUAGE plpgsql STABLE
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+    RETURN (
+        WITH class AS MATERIALIZED (
+            SELECT oid, xmin, relnamespace, relispartition FROM pg_class WHERE oid = ANY (relations)
+        )
+        SELECT hash_array_extended(ARRAY(
+            SELECT xmin FROM class
+            UNION ALL SELECT xmin FROM pg_namespace WHERE oid = ANY (ARRAY(SELECT relnamespace FROM class))
+            UNION ALL SELECT xmin FROM pg_attribute
+                WHERE attrelid = ANY (ARRAY(SELECT oid FROM class WHERE NOT relispartition)) AND attnum > 0
+            UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid = ANY (relations)
+            UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = ANY (relations)
+            UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (relations)
+            UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (relations)
+            UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgname >= 'slicerelay'
+            UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (types)
+            UNION ALL (SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY enumtypid, enumsortorder)
+        ), hash_record_extended(ROW(rules_revision, tableoid, pg_postmaster_start_time(),
+            (SELECT oid FROM pg_database WHERE datname = current_database())), 0))
+        FROM slicerelay.installation WHERE singleton
+    );
+END $$;
+
+-- The ids of the transactions that have ended in snapshot later and had not in snapshot earlier.
+CREATE FUNCTION slicerelay.subtract_snapshots(later pg_snapshot, earlier pg_snapshot) RETURNS int8multirange
+LANGUAGE plpgsql IMMUTABLE STRICT AS $$
+BEGIN
+    RETURN int8multirange(int8range(pg_snapshot_xmax(earlier)::text::bigint, pg_snapshot_xmax(later)::text::bigint))
+        + (SELECT coalesce(range_agg(int8range(id::text::bigint, id::text::bigint, '[]')), '{}') FROM pg_snapshot_xip(earlier) id)
+        - (SELECT coalesce(range_agg(int8range(id::text::bigint, id::text::bigint, '[]')), '{}') FROM pg_snapshot_xip(later) id);
+END $$;
+
+-- One index range scan per run of ended transactions, so the records of an open transaction are never visited.
+-- The planner inlines this function, so the result streams. OFFSET 0 forces the nested loop.
+CREATE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
+LANGUAGE sql STABLE AS $$
+    SELECT record.*
+    FROM unnest(slicerelay.subtract_snapshots(later, earlier)) ids, LATERAL (
+        SELECT * FROM slicerelay.journal WHERE xid >= lower(ids)::text::xid8 AND xid < upper(ids)::text::xid8 OFFSET 0
+    ) record
+$$;
+
+CREATE FUNCTION slicerelay.has_records(earlier pg_snapshot, later pg_snapshot) RETURNS boolean LANGUAGE plpgsql STABLE
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM slicerelay.read_batch(earlier, later));
+END $$;
+
+-- Truncates a segment whose records all precede the oldest stored horizon. The lock never waits.
+CREATE FUNCTION slicerelay.truncate_segment(segment integer) RETURNS void LANGUAGE plpgsql
+SET enable_seqscan = off SET enable_bitmapscan = off SET lock_timeout = '1ms' AS $$
+DECLARE
+    segment_table regclass := 'slicerelay.journal_' || segment;
+    oldest pg_snapshot := (SELECT snapshot FROM slicerelay.horizon ORDER BY number LIMIT 1);
+    needed_query text := format('SELECT EXISTS (SELECT FROM %1$s WHERE xid >= pg_snapshot_xmax($1))
+        OR EXISTS (SELECT FROM %1$s WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip($1))))', segment_table);
+    needed boolean;
+BEGIN
+    IF oldest IS NULL OR pg_relation_size(segment_table) = 0 THEN
+        RETURN;
+    END IF;
+    EXECUTE needed_query INTO needed USING oldest;
+    IF needed THEN
+        RETURN;
+    END IF;
+    EXECUTE format('LOCK TABLE %s NOWAIT', segment_table);
+    -- A writer may have committed between the first check and the lock.
+    EXECUTE needed_query INTO needed USING oldest;
+    IF NOT needed THEN
+        EXECUTE format('TRUNCATE %s', segment_table);
+    END IF;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN;
+END $$;
+
+-- Directs writers to an empty segment, once the active one has records and has been active for minimum_age.
+CREATE FUNCTION slicerelay.rotate_journal(minimum_age interval) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    empty_segment integer := (
+        SELECT min(segment) FROM generate_series(0, 3) segment WHERE pg_relation_size('slicerelay.journal_' || segment) = 0);
+BEGIN
+    UPDATE slicerelay.installation SET active_segment = empty_segment, rotated_at = clock_timestamp()
+    WHERE empty_segment <> active_segment
+        AND clock_timestamp() NOT BETWEEN rotated_at AND rotated_at + minimum_age
+        AND pg_relation_size('slicerelay.journal_' || active_segment) > 0;
+    IF FOUND THEN
+        PERFORM slicerelay.define_trigger_functions(empty_segment);
+    END IF;
+END $$;

@@ -1,0 +1,126 @@
+-- The segment's name is part of the function bodies, so a writer performs no look-up. Replacing a function takes no
+-- lock that a writer needs. The bodies name no column and qualify every name, and record_out bypasses user-defined casts.
+CREATE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    template text := 'CREATE OR REPLACE FUNCTION slicerelay.%I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L';
+    basic_settings text := 'SET DateStyle = ISO SET extra_float_digits = 3';
+    all_settings text := basic_settings || $sql$ SET TimeZone = 'UTC' SET IntervalStyle = postgres SET bytea_output = hex
+        SET lc_monetary = 'C' SET quote_all_identifiers = off SET search_path = pg_catalog, pg_temp$sql$;
+    insert_prefix text := format(
+        'INSERT INTO slicerelay.journal_%s VALUES (pg_catalog.pg_current_xact_id(), TG_RELID', segment);
+    body text := format('BEGIN %s, pg_catalog.textin(pg_catalog.record_out(OLD)),
+        pg_catalog.textin(pg_catalog.record_out(NEW))); RETURN NULL; END', insert_prefix);
+BEGIN
+    EXECUTE format(template, 'capture_1', basic_settings, body);
+    EXECUTE format(template, 'capture_2', all_settings, body);
+    -- Virtual generated columns are NULL in OLD and NEW. A record with no image makes relays copy the table.
+    EXECUTE format(template, 'capture_3', all_settings, format($sql$
+        DECLARE
+            query text := (
+                SELECT 'SELECT textin(record_out(ROW(' || string_agg(
+                    CASE attgenerated WHEN 'v' THEN '(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod)
+                    ELSE quote_ident(attname) END, ',' ORDER BY attnum) || '))) FROM (SELECT ($1).*) image'
+                FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+                WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped);
+            old_image text;
+            new_image text;
+        BEGIN
+            BEGIN
+                IF TG_OP <> 'INSERT' THEN EXECUTE query INTO old_image USING OLD; END IF;
+                IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
+            EXCEPTION WHEN OTHERS THEN
+                old_image := NULL;
+            END;
+            %s, old_image, new_image);
+            RETURN NULL;
+        END $sql$, insert_prefix));
+END $$;
+SELECT slicerelay.define_trigger_functions(0);
+
+-- Creating a partition clones the trigger, which needs this privilege. Without USAGE on the schema it allows nothing else.
+GRANT EXECUTE ON FUNCTION slicerelay.capture_1, slicerelay.capture_2, slicerelay.capture_3 TO PUBLIC;
+
+CREATE VIEW slicerelay.capture_trigger AS
+    SELECT t.tgrelid AS relation, t.tgname AS name, right(p.proname, 1)::integer AS level, t.tgenabled = 'A' AS enabled,
+        t.tgparentid <> 0 AS cloned, t.oid || '/' || t.xmin AS version
+    FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
+    WHERE p.proname IN ('capture_1', 'capture_2', 'capture_3')
+        AND p.pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'slicerelay');
+
+-- A table and its partitions. Unlike pg_partition_tree, this reads the caller's snapshot and takes no lock.
+CREATE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2 AS $$
+    WITH RECURSIVE tree(id) AS (
+        SELECT root
+        UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id AND NOT inhdetachpending
+    )
+    TABLE tree
+$$;
+
+-- The types of a table's columns and, transitively, the types that those consist of.
+CREATE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 5 AS $$
+    WITH RECURSIVE used(id) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
+        UNION
+        SELECT part.id FROM used, LATERAL (SELECT * FROM pg_type WHERE oid = used.id OFFSET 0) t, LATERAL (
+            VALUES (t.typbasetype), (t.typelem)
+            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+        ) part(id)
+        WHERE part.id <> 0
+    )
+    TABLE used
+$$;
+
+-- The cheapest trigger function that is exact for a table. Relays normalize the zone of a plain timestamptz column.
+CREATE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE sql STABLE AS $$
+    SELECT coalesce(max(CASE
+        WHEN a.attgenerated = 'v' THEN 3
+        WHEN t.typtype = 'e' OR t.oid = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, uuid,
+            json, jsonb, date, time, timestamp, timestamptz, int4[], int8[], text[]}'::regtype[]) THEN 1
+        ELSE 2 END), 1)
+    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+    WHERE a.attrelid = root AND a.attnum > 0
+$$;
+
+CREATE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT bool_and(EXISTS (
+        SELECT FROM slicerelay.capture_trigger
+        WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay'))
+    FROM slicerelay.list_relations(root) id, slicerelay.get_trigger_level(root) required_level
+$$;
+
+-- The first lock blocks no writer, and waits long enough for PostgreSQL to cancel an autovacuum of the table.
+-- Later locks of the transaction, which do block writers, wait for timeout_millis.
+CREATE FUNCTION slicerelay.prepare_trigger_change(root regclass, timeout_millis integer) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('lock_timeout', (setting::integer + 500)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout';
+    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', root);
+    PERFORM set_config('lock_timeout', timeout_millis::text, true);
+END $$;
+
+-- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
+CREATE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    trigger_name text;
+BEGIN
+    PERFORM slicerelay.prepare_trigger_change(root, timeout_millis);
+    IF slicerelay.is_captured(root) THEN
+        RETURN;
+    END IF;
+    SELECT coalesce(min(name), 'slicerelay_capture_' || root::oid) INTO trigger_name
+    FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay';
+    EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
+        FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root));
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name);
+END $$;
+
+CREATE FUNCTION slicerelay.drop_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    trigger_name text;
+BEGIN
+    PERFORM slicerelay.prepare_trigger_change(root, timeout_millis);
+    FOR trigger_name IN SELECT name FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned LOOP
+        EXECUTE format('DROP TRIGGER %I ON %s', trigger_name, root);
+    END LOOP;
+END $$;

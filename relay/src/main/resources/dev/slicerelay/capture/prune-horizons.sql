@@ -1,0 +1,12 @@
+-- Deletes the horizons before every lease. The journal covers exactly the batches between the remaining ones.
+WITH oldest AS (
+    SELECT number, catalog_state FROM slicerelay.horizon
+    WHERE number = least(
+        (SELECT max(number) FROM slicerelay.horizon),
+        (SELECT min(horizon) FROM slicerelay.journal_lease WHERE expires_at > now()))
+), expired_leases AS (
+    DELETE FROM slicerelay.journal_lease WHERE expires_at <= now()
+), unused_states AS (
+    DELETE FROM slicerelay.catalog_state WHERE first_horizon < (SELECT catalog_state FROM oldest)
+)
+DELETE FROM slicerelay.horizon WHERE number < (SELECT number FROM oldest)

@@ -1,0 +1,141 @@
+package dev.slicerelay.capture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.rules.Definition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the rows that a feed delivers, and every committed state. Rows are COPY lines with | between the values. */
+final class RecordingSink implements ChangeSink {
+    private final List<Map<ByteBuffer, String>> tables = new ArrayList<>();
+    private final List<Commit> commits = new ArrayList<>();
+    private final List<String> copies = new ArrayList<>();
+    private @Nullable Definition definition;
+    private @Nullable String blockedReason;
+    private History history = new History(Map.of(), 0);
+    private long confirmedNanos = System.nanoTime();
+    private volatile Runnable commitHook = () -> {};
+
+    record Commit(Position position, Map<String, List<String>> tables) {
+        List<String> getRows(String table) {
+            return tables.getOrDefault(table, List.of());
+        }
+    }
+
+    @Override
+    public synchronized void beginRebuild(Definition newDefinition) {
+        definition = newDefinition;
+        copies.add("rebuild");
+        tables.clear();
+        newDefinition.schema().tables().forEach(_ -> tables.add(new HashMap<>()));
+    }
+
+    @Override
+    public synchronized void updateDefinition(Definition newDefinition) {
+        definition = newDefinition;
+    }
+
+    @Override
+    public void loadRows(int table, List<byte[]> images) {
+        images.forEach(image -> upsertRow(table, image));
+    }
+
+    @Override
+    public synchronized void upsertRow(int table, byte[] image) {
+        Schema schema = getDefinition().schema();
+        Row row = new RowReader(schema.getTable(table).columns()).wrap(image);
+        ByteWriter line = new ByteWriter();
+        CopyText.forRows(schema, table).writeLine(row, line);
+        tables.get(table)
+                .put(
+                        ByteBuffer.wrap(RowWriter.encodeKey(schema.getTable(table), row)),
+                        new String(line.getArray(), 0, line.size() - 1, UTF_8).replace('\t', '|'));
+    }
+
+    @Override
+    public synchronized void deleteRow(int table, byte[] key) {
+        tables.get(table).remove(ByteBuffer.wrap(key));
+    }
+
+    @Override
+    public synchronized void replaceTable(int table) {
+        copies.add(getDefinition().schema().getTable(table).name());
+        tables.get(table).clear();
+    }
+
+    @Override
+    public void commitBatch(Position position) {
+        commitHook.run();
+        synchronized (this) {
+            Map<String, List<String>> rows = new TreeMap<>();
+            for (int table = 0; table < tables.size(); table++) {
+                rows.put(
+                        getDefinition().schema().getTable(table).name(),
+                        tables.get(table).values().stream().sorted().toList());
+            }
+            commits.add(new Commit(position, rows));
+        }
+    }
+
+    @Override
+    public synchronized void confirmCurrent(long asOfNanos, History newHistory) {
+        confirmedNanos = asOfNanos;
+        history = newHistory;
+        blockedReason = null;
+    }
+
+    @Override
+    public synchronized void reportBlocked(String reason) {
+        blockedReason = reason;
+    }
+
+    /** Sets code that runs on the capture thread before each commit. */
+    void setCommitHook(Runnable hook) {
+        commitHook = hook;
+    }
+
+    synchronized boolean isCurrentAsOf(long nanos) {
+        return confirmedNanos - nanos > 0;
+    }
+
+    synchronized Definition getDefinition() {
+        return requireNonNull(definition);
+    }
+
+    synchronized History getHistory() {
+        return history;
+    }
+
+    synchronized @Nullable String getBlockedReason() {
+        return blockedReason;
+    }
+
+    synchronized List<Commit> getCommits() {
+        return List.copyOf(commits);
+    }
+
+    synchronized Position getPosition() {
+        return commits.isEmpty() ? Position.NONE : commits.getLast().position();
+    }
+
+    /** Returns the names of the tables replaced since the last call, and "rebuild" for each rebuild. */
+    synchronized List<String> drainCopies() {
+        List<String> result = List.copyOf(copies);
+        copies.clear();
+        return result;
+    }
+}

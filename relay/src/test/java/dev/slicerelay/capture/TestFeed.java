@@ -1,0 +1,144 @@
+package dev.slicerelay.capture;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+
+/** A running {@link ChangeFeed} with a {@link RecordingSink}. */
+final class TestFeed implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    final RecordingSink sink = new RecordingSink();
+    final Source source;
+    private final ChangeFeed.Options options;
+    private ChangeFeed feed;
+
+    TestFeed(Database database, Duration retention) {
+        source = Source.open(database.jdbcUrl());
+        options = new ChangeFeed.Options(
+                UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")));
+        feed = new ChangeFeed(source, sink, options);
+        feed.start(Position.NONE, 0);
+    }
+
+    /** Starts a feed and waits for its first load. */
+    static TestFeed start(Database database) {
+        TestFeed feed = new TestFeed(database, Duration.ofHours(1));
+        feed.assertCopies("rebuild");
+        return feed;
+    }
+
+    /** Returns rules that send {@code tables} to all offices of the table {@code branch}. */
+    static String formatRules(String... tables) {
+        return Stream.of(tables)
+                .map(table -> "  - {table: " + table + ", all_offices: true}\n")
+                .collect(Collectors.joining("", "offices: branch\nrules:\n", ""));
+    }
+
+    static void installRules(Database database, String rules) throws SQLException {
+        try (Source source = Source.open(database.jdbcUrl())) {
+            new Installer(source).install(RulesFile.parse(rules), List.of());
+        }
+    }
+
+    /** Creates a database with the table {@code branch} and {@code schema}, owned by a role that is no superuser. */
+    static Database createDatabase(PostgresServer server, String schema) {
+        String name = "capture_" + UUID.randomUUID().toString().replace('-', '_');
+        server.createDatabase(name)
+                .execute("CREATE ROLE " + name + " LOGIN; ALTER DATABASE " + name + " OWNER TO " + name);
+        Database database = server.getDatabase(name, name);
+        database.execute("CREATE TABLE branch (id integer PRIMARY KEY); INSERT INTO branch VALUES (1);" + schema);
+        return database;
+    }
+
+    static String getName(Database database) {
+        return database.queryRows("SELECT current_database()").getFirst();
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
+    }
+
+    /** Waits for the feed's confirmation, after which the sink must equal the source. */
+    void assertExact() {
+        long nowNanos = System.nanoTime();
+        waitUntil(() -> sink.isCurrentAsOf(nowNanos));
+        for (Table table : sink.getDefinition().schema().tables()) {
+            assertThat(getRows(table.name())).as(table.name()).isEqualTo(readSourceRows(table));
+        }
+    }
+
+    /** Asserts that the sink is exact, and which copies it has needed since the last call. */
+    void assertCopies(String... expectedCopies) {
+        assertExact();
+        assertThat(sink.drainCopies()).containsExactlyInAnyOrder(expectedCopies);
+    }
+
+    private List<String> readSourceRows(Table table) {
+        String columns = table.columns().stream()
+                .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(","));
+        try (Connection connection = source.getConnection()) {
+            String name = Sql.queryRows(
+                            connection, "SELECT ?::oid::regclass::text", row -> row.getString(1), table.id())
+                    .getFirst();
+            StringWriter output = new StringWriter();
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT " + columns + " FROM " + name + ") TO STDOUT", output);
+            return output.toString().replace('\t', '|').lines().sorted().toList();
+        } catch (SQLException | IOException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    List<String> getRows(String table) {
+        return sink.getCommits().getLast().getRows(table);
+    }
+
+    String awaitBlockedReason() {
+        waitUntil(() -> sink.getBlockedReason() != null);
+        return requireNonNull(sink.getBlockedReason());
+    }
+
+    void markDurable() {
+        feed.setDurablePosition(sink.getPosition());
+    }
+
+    void stopFeed() {
+        feed.close();
+    }
+
+    /** Starts a new feed from the sink's position, as a relay does from its checkpoint. */
+    void resumeFeed() {
+        feed = new ChangeFeed(source, sink, options);
+        feed.start(sink.getPosition(), sink.getDefinition().id());
+    }
+
+    @Override
+    public void close() {
+        feed.close();
+        source.close();
+    }
+}
