@@ -7,7 +7,9 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,16 @@ record Bindings(int version, long catalogId, Map<String, BoundTable> tables) {
         }
     }
 
+    /** Returns these bindings in the ids of {@code catalog}. After a dump and restore, only names identify objects. */
+    Bindings translateIds(Catalog catalog) {
+        if (catalogId == catalog.id()) {
+            return this;
+        }
+        Bindings translated = createEmpty(catalog.id());
+        tables.forEach((name, binding) -> translated.tables.put(name, binding.translateIds(catalog)));
+        return translated;
+    }
+
     String formatJson() {
         return MAPPER.valueToTree(this).toString();
     }
@@ -47,18 +59,46 @@ record Bindings(int version, long catalogId, Map<String, BoundTable> tables) {
     /**
      * The bindings under one table name. Map keys are names in the rules file, and integers are attribute numbers.
      *
-     * @param columnNames all columns of the table, which reveal a change when attribute numbers are not comparable
+     * @param id the table's object id, or 0 if a restored catalog has no table with the same name and columns
+     * @param columnIds all columns of the table, whose names at the time are {@code columnNames}
+     * @param excludedColumns every column that has had the name since the rules were installed
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
      */
     record BoundTable(
             long id,
+            String qualifiedName,
+            List<Integer> columnIds,
             List<String> columnNames,
             Map<String, Integer> columns,
-            Map<String, Integer> excludedColumns,
+            Map<String, List<Integer>> excludedColumns,
             Map<String, List<Integer>> foreignKeys) {
         static BoundTable createEmpty(SourceTable table) {
             return new BoundTable(
-                    table.id(), table.getColumnNames(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+                    table.id(),
+                    table.getQualifiedName(),
+                    table.columns().stream().map(SourceColumn::id).toList(),
+                    table.getColumnNames(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>());
+        }
+
+        private BoundTable translateIds(Catalog catalog) {
+            Optional<SourceTable> restored = catalog.tables().values().stream()
+                    .filter(table -> table.getQualifiedName().equals(qualifiedName)
+                            && table.getColumnNames().equals(columnNames))
+                    .findFirst();
+            if (restored.isEmpty()) {
+                return new BoundTable(0, qualifiedName, columnIds, columnNames, columns, excludedColumns, foreignKeys);
+            }
+            BoundTable result = createEmpty(restored.get());
+            UnaryOperator<Integer> translateId = columnId -> result.columnIds.get(columnIds.indexOf(columnId));
+            columns.forEach((name, columnId) -> result.columns.put(name, translateId.apply(columnId)));
+            excludedColumns.forEach((name, ids) -> result.excludedColumns.put(
+                    name, ids.stream().map(translateId).toList()));
+            foreignKeys.forEach((name, ids) ->
+                    result.foreignKeys.put(name, ids.stream().map(translateId).toList()));
+            return result;
         }
     }
 }

@@ -27,7 +27,7 @@ final class NameResolver {
 
     NameResolver(Catalog catalog, Bindings previous, boolean followsBindings) {
         this.catalog = catalog;
-        this.previous = previous;
+        this.previous = previous.translateIds(catalog);
         this.followsBindings = followsBindings && !previous.tables().isEmpty();
         current = Bindings.createEmpty(catalog.id());
     }
@@ -137,11 +137,20 @@ final class NameResolver {
             }
             for (Name name : exclusion.columns()) {
                 // The bound column may have been dropped, and a new column may have taken its name.
-                int columnId = binding.map(bound -> bound.excludedColumns().get(name.text()))
-                        .orElseGet(() -> resolveColumn(exclusion.table(), name).id());
-                excluded.addColumn(table, columnId, name.line());
-                table.findColumn(name).ifPresent(column -> excluded.addColumn(table, column.id(), name.line()));
-                getCurrentBinding(exclusion.table()).excludedColumns().put(name.text(), columnId);
+                List<Integer> boundIds = binding.map(
+                                bound -> bound.excludedColumns().get(name.text()))
+                        .orElseGet(() ->
+                                List.of(resolveColumn(exclusion.table(), name).id()));
+                List<Integer> columnIds = Stream.concat(
+                                boundIds.stream().map(table::findColumn), Stream.of(table.findColumn(name)))
+                        .flatMap(Optional::stream)
+                        .map(SourceColumn::id)
+                        .distinct()
+                        .toList();
+                columnIds.forEach(columnId -> excluded.addColumn(table, columnId, name.line()));
+                BoundTable newBinding = getCurrentBinding(exclusion.table());
+                newBinding.excludedColumns().put(name.text(), columnIds);
+                columnIds.forEach(columnId -> newBinding.columns().putIfAbsent(name.text(), columnId));
                 excludeFromReplacement(exclusion.table(), table, name, excluded);
             }
         }
@@ -184,11 +193,11 @@ final class NameResolver {
                 .flatMap(exclusion -> exclusion.columns().stream())
                 .toList();
         for (Name name : names) {
-            Optional<SourceColumn> renamed = Optional.ofNullable(
-                            binding.excludedColumns().get(name.text()))
-                    .flatMap(table::findColumn);
-            if (renamed.isPresent()
-                    && !excluded.containsColumn(table, renamed.get().id())) {
+            Optional<SourceColumn> renamed = binding.excludedColumns().getOrDefault(name.text(), List.of()).stream()
+                    .filter(columnId -> !excluded.containsColumn(table, columnId))
+                    .flatMap(columnId -> table.findColumn(columnId).stream())
+                    .findFirst();
+            if (renamed.isPresent()) {
                 throw new RulesException(
                         name.line(),
                         "the excluded column \"" + name.text() + "\" of table " + table.getDisplayName()
@@ -200,8 +209,7 @@ final class NameResolver {
     /** Returns the previous binding of a table name, if its object id is still valid. */
     private Optional<BoundTable> findBinding(String tableName) {
         return Optional.ofNullable(previous.tables().get(tableName))
-                .filter(binding ->
-                        previous.catalogId() == catalog.id() && catalog.tables().containsKey(binding.id()));
+                .filter(binding -> catalog.tables().containsKey(binding.id()));
     }
 
     private Optional<BoundTable> findBinding(Name tableName, SourceTable table) {

@@ -49,8 +49,9 @@ final class RulesCompilerTest {
 
     private Definition recompileAfter(String script) throws SQLException {
         fixture.executeScript(script);
-        return RulesCompiler.compile(fixture.getConnection(), RulesFixture.parseRules(RULES), installed.bindings())
-                .definition();
+        installed =
+                RulesCompiler.compile(fixture.getConnection(), RulesFixture.parseRules(RULES), installed.bindings());
+        return installed.definition();
     }
 
     private static Table getTable(Definition definition, String name) {
@@ -190,6 +191,43 @@ final class RulesCompilerTest {
         assertThatThrownBy(() -> recompileAfter(script))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void keepsBindingsOfUnchangedCatalog() throws SQLException {
+        String original = installed.bindings();
+        recompileAfter("");
+        assertThat(installed.bindings()).isEqualTo(original);
+    }
+
+    @Test
+    void excludesEveryColumnThatHadTheName() throws SQLException {
+        recompileAfter("ALTER TABLE product RENAME cost TO first_cost; ALTER TABLE product ADD cost int");
+        Definition definition = recompileAfter("ALTER TABLE product RENAME cost TO second_cost");
+        assertThat(getTable(definition, "product").columns())
+                .extracting(Column::name)
+                .containsExactly("code", "price");
+    }
+
+    @Test
+    void followsRenamesIntoRestoredDatabase() throws SQLException {
+        recompileAfter("""
+        ALTER TABLE product RENAME cost TO old_cost; ALTER TABLE product DROP price, ADD cost int, ADD label text;
+        ALTER TABLE account RENAME branch_id TO office_id; ALTER TABLE account RENAME TO customer
+        """);
+        try (RulesFixture restored = new RulesFixture()) {
+            restored.resetSchema("""
+        CREATE TABLE product (code text PRIMARY KEY, old_cost int, cost int, label text);
+        CREATE TABLE customer (id int PRIMARY KEY, office_id int, closed_on date);
+        CREATE TABLE invoice (id int PRIMARY KEY, account_id int REFERENCES customer, code text REFERENCES product)
+        """);
+            Definition definition = RulesCompiler.compile(
+                            restored.getConnection(), RulesFixture.parseRules(RULES), installed.bindings())
+                    .definition();
+            assertThat(getTable(definition, "product").columns())
+                    .extracting(Column::name)
+                    .containsExactly("code", "label");
+        }
     }
 
     @Test
