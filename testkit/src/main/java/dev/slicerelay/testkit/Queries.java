@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -32,6 +33,28 @@ public final class Queries {
     /** Returns true for a lost connection, a server shutdown, a deadlock or a lock timeout. */
     public static boolean isTransient(SQLException failure) {
         return String.valueOf(failure.getSQLState()).matches("(08|40|57)...|55P03");
+    }
+
+    /** Converts the row on which a result set is positioned. */
+    public interface RowMapper<T> {
+        T mapRow(ResultSet result) throws SQLException;
+    }
+
+    /** Runs {@code sql} as a prepared statement and converts each row. */
+    public static <T> List<T> queryRows(Connection connection, String sql, RowMapper<T> mapper, Object... parameters)
+            throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+            }
+            try (ResultSet result = statement.executeQuery()) {
+                List<T> rows = new ArrayList<>();
+                while (result.next()) {
+                    rows.add(mapper.mapRow(result));
+                }
+                return rows;
+            }
+        }
     }
 
     public static void execute(Connection connection, String sql) throws SQLException {

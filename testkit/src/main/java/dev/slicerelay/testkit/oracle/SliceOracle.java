@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
@@ -58,6 +59,26 @@ public final class SliceOracle {
                     slice.values().stream().mapToLong(Set::size).sum(), differences);
         } catch (SQLException e) {
             throw new IllegalStateException("Cannot compare office " + officeId + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns, for each replicated table, the sum of the integer SQL {@code expression} over the slice's rows. */
+    public Map<String, Long> sumOverSlice(String officeId, String expression) {
+        try (Connection connection = openSnapshot(source)) {
+            ResolvedRules rules = new ResolvedRules(connection, rulesText);
+            Map<Relation, Set<TupleId>> slice = new QueriedTupleGraph(connection).computeSlice(rules, officeId);
+            Map<String, Long> sums = new TreeMap<>();
+            for (Relation relation : rules.getReplicatedRelations()) {
+                sums.put(relation.name(), 0L);
+                for (String predicate : QueriedTupleGraph.formatPredicates(slice.getOrDefault(relation, Set.of()))) {
+                    String query = "SELECT sum(" + expression + ") FROM " + relation.formatSubquery(predicate, "t");
+                    Queries.forEachRow(
+                            connection, query, result -> sums.merge(relation.name(), result.getLong(1), Long::sum));
+                }
+            }
+            return sums;
+        } catch (SQLException e) {
+            throw new IllegalStateException("Cannot read the slice of office " + officeId + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,0 +1,157 @@
+package dev.slicerelay.finvale;
+
+import dev.slicerelay.testkit.Database;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** Draws the transactions of the peak load. Thread-safe. */
+public final class TransactionMix {
+    /** The mean share of offices that a price change reaches: with 1,500 offices, 18% of 8% is 21.6 per change. */
+    private static final double PRICE_FAN_OUT_SHARE = 0.08;
+
+    private static final int MOVED_LIST_PERCENT = 10;
+    private static final int MINIMUM_OPEN_ORDER_COUNT = 500;
+    private static final List<String> AMENDED_TABLES = List.of("shipment", "sales_order", "invoice_line", "order_line");
+
+    private final Dataset dataset;
+    private final SplittableRandom random;
+    private final List<PriceList> listsByPopularity;
+    private final double listExponent;
+    private final Deque<Transaction> placedOrders = new ArrayDeque<>();
+    private long lastOrderId;
+    private long lastPaymentId;
+    private PriceList movedList;
+
+    /** Continues after the ids that earlier loads have used in {@code source}. */
+    public TransactionMix(Dataset dataset, Database source) {
+        this.dataset = dataset;
+        lastOrderId = source.queryLong("SELECT max(id) FROM sales_order");
+        lastPaymentId = source.queryLong("SELECT max(id) FROM payment");
+        random = dataset.getScale().createRandom("load", lastOrderId);
+        listsByPopularity = dataset.getRegularLists().stream()
+                .sorted(Comparator.comparingInt(list -> -list.offices().size()))
+                .toList();
+
+        movedList = dataset.getMoves().getFirst().list();
+        listExponent = findListExponent();
+    }
+
+    /** Directs a tenth of the price changes to {@code list}. */
+    public synchronized void setMovedList(PriceList list) {
+        movedList = list;
+    }
+
+    /** Creates an order of {@code rowCount - 1} lines, where {@code rowCount} is at most 20. */
+    public synchronized Transaction createOrder(long customerId, int rowCount) {
+        long[] productIds = drawIds(1, dataset.getRowCount("product"), rowCount - 1);
+        return Transaction.create("place_order", rowCount, customerId, ++lastOrderId, productIds);
+    }
+
+    synchronized Transaction drawTransaction(int maximumRowCount) {
+        int rowCount = 1 + random.nextInt(maximumRowCount);
+        int percentile = random.nextInt(100);
+        if (percentile < 80) {
+            return drawCustomerActivity(rowCount, maximumRowCount);
+        }
+        if (percentile < 98) {
+            PriceList list = random.nextInt(100) < MOVED_LIST_PERCENT ? movedList : drawList(listExponent);
+            return Transaction.createPriceUpdate(list, drawIds(list.firstPriceId(), list.priceCount(), rowCount));
+        }
+        return percentile < 99
+                ? Transaction.createProductUpdate(drawIds(1, dataset.getRowCount("product"), rowCount))
+                : drawAdministration(rowCount);
+    }
+
+    /** Makes a committed order available for cancellation. */
+    synchronized void recordCommit(Transaction transaction) {
+        if (transaction.name().equals("place_order")) {
+            placedOrders.add(transaction);
+        }
+    }
+
+    private Transaction drawCustomerActivity(int rowCount, int maximumRowCount) {
+        long customerId = 1L + Zipf.drawIndex(random, dataset.getRowCount("customer"));
+        int percentile = random.nextInt(100);
+        if (rowCount == 3) {
+            long invoiceId = drawCustomerRows("invoice", customerId, 1)[0];
+            return Transaction.create("record_payment", rowCount, ++lastPaymentId, invoiceId, customerId);
+        }
+        if (percentile < 35) {
+            return createOrder(customerId, rowCount);
+        }
+        if (percentile < 45
+                && placedOrders.size() > MINIMUM_OPEN_ORDER_COUNT
+                && placedOrders.getFirst().rowCount() <= maximumRowCount) {
+            Transaction order = placedOrders.removeFirst();
+            Object orderId = order.parameters().get(1);
+            return Transaction.create("cancel_order", order.rowCount(), orderId, orderId);
+        }
+        String table = AMENDED_TABLES.stream()
+                .skip(random.nextInt(AMENDED_TABLES.size()))
+                .filter(candidate -> countRowsPerCustomer(candidate) >= rowCount)
+                .findFirst()
+                .orElseThrow();
+        return Transaction.create(
+                "update_" + table, rowCount, drawCustomerRows(table, customerId, rowCount), customerId);
+    }
+
+    private Transaction drawAdministration(int rowCount) {
+        int office = 1 + random.nextInt(dataset.getScale().officeCount());
+        int percentile = random.nextInt(100);
+        if (percentile < 40) {
+            long[] customerIds = random.longs(1, dataset.getRowCount("customer") + 1)
+                    .distinct()
+                    .limit(rowCount)
+                    .toArray();
+            return Transaction.createCustomerReassignment(customerIds, office);
+        }
+        if (percentile < 50) {
+            return Transaction.create(
+                    "toggle_assignment", 1, office, dataset.getPromotionList().id());
+        }
+        String table = percentile < 55 ? "exchange_rate" : "stock_level";
+        return Transaction.create(
+                "update_" + table, rowCount, (Object) drawIds(1, dataset.getRowCount(table), rowCount));
+    }
+
+    private long countRowsPerCustomer(String table) {
+        return dataset.getRowCount(table) / dataset.getRowCount("customer");
+    }
+
+    private long[] drawCustomerRows(String table, long customerId, int count) {
+        long rowsPerCustomer = countRowsPerCustomer(table);
+        return drawIds((customerId - 1) * rowsPerCustomer + 1, rowsPerCustomer, count);
+    }
+
+    private long[] drawIds(long firstId, long rangeSize, int count) {
+        return LongStream.generate(() -> firstId + Zipf.drawIndex(random, rangeSize))
+                .distinct()
+                .limit(count)
+                .toArray();
+    }
+
+    private PriceList drawList(double exponent) {
+        return listsByPopularity.get(Zipf.drawRank(random, listsByPopularity.size(), exponent));
+    }
+
+    /** Finds the smallest skew of price changes towards popular lists that gives {@link #PRICE_FAN_OUT_SHARE}. */
+    private double findListExponent() {
+        int sampleCount = 10_000;
+        double exponent = 0.325;
+        for (; exponent < 3; exponent += 0.05) {
+            long officeSum = 0;
+            for (int sample = 0; sample < sampleCount; sample++) {
+                officeSum += drawList(exponent).offices().size();
+            }
+            if (officeSum
+                    >= PRICE_FAN_OUT_SHARE * sampleCount * dataset.getScale().officeCount()) {
+                break;
+            }
+        }
+        return exponent;
+    }
+}
