@@ -15,6 +15,19 @@
       <artifactId>slicerelay-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only the checksum-only clients use the product's code. -->
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-office</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- The compiler warns about the driver's annotations unless it can load them. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

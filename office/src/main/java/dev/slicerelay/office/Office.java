@@ -62,7 +62,8 @@ public final class Office implements AutoCloseable {
         databaseTarget = builder.database;
         spoolDirectory = builder.getSpoolDirectory();
         listeners = new ArrayList<>(builder.listeners);
-        Optional<OfficeDatabase> database = openDatabase();
+        Optional<OfficeDatabase> database =
+                Optional.ofNullable(builder.customDatabase).or(this::openDatabase);
         try {
             deliveryLog = builder.deliveryLog == null ? null : new DeliveryLog(builder.deliveryLog);
         } catch (ConfigurationException e) {
@@ -180,6 +181,7 @@ public final class Office implements AutoCloseable {
         private final List<Consumer<AppliedDelivery>> listeners = new ArrayList<>();
         private List<Endpoint> relays = List.of();
         private String database = "";
+        private @Nullable OfficeDatabase customDatabase;
         private @Nullable Path tokenFile;
         private @Nullable Path deliveryLog;
         private @Nullable Path spoolDirectory;
@@ -201,6 +203,12 @@ public final class Office implements AutoCloseable {
         /** Sets the office database: the path of a SQLite file, or a PostgreSQL URL. */
         public Builder database(String target) {
             database = target;
+            return this;
+        }
+
+        /** Sets another implementation of the office database, which the office closes when it stops. */
+        public Builder database(OfficeDatabase implementation) {
+            customDatabase = implementation;
             return this;
         }
 
@@ -231,7 +239,7 @@ public final class Office implements AutoCloseable {
          * @throws ConfigurationException if a setting is wrong, or the database belongs to another office
          */
         public Office start() {
-            if (relays.isEmpty() || tokenFile == null || database.isEmpty()) {
+            if (relays.isEmpty() || tokenFile == null || (database.isEmpty() && customDatabase == null)) {
                 throw new ConfigurationException("an office requires relays, tokenFile and database");
             }
             if (spoolDirectory != null && !Files.isDirectory(spoolDirectory)) {

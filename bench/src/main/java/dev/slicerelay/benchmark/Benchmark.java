@@ -1,0 +1,101 @@
+package dev.slicerelay.benchmark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.Options;
+import dev.slicerelay.benchmark.deploy.Profile;
+import dev.slicerelay.benchmark.floor.FloorVariant;
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.scenario.Scenarios;
+import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.testkit.FileTrees;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The command line of {@code tools/benchmark}. */
+@Command(
+        name = "tools/benchmark",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        mixinStandardHelpOptions = true,
+        usageHelpWidth = 120,
+        description = "Measures slicerelay on the Finvale workload. See docs/benchmarks.md.")
+public final class Benchmark implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private Options options;
+
+    @Option(
+            names = "--scenarios",
+            split = ",",
+            paramLabel = "NAME",
+            defaultValue = "peak," + Scenarios.MAIN_SCENARIO,
+            completionCandidates = Scenarios.class,
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    private List<String> scenarioNames;
+
+    @ArgGroup(exclusive = false, heading = "On several machines:%n")
+    private @Nullable Fleet fleet;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Benchmark()).setCaseInsensitiveEnumValuesAllowed(true);
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        Run run = createRun();
+        Optional<ObjectNode> result = fleet == null ? Optional.of(run.runOnOneMachine()) : fleet.runRole(run);
+        if (result.isPresent()) {
+            printResult(result.orElseThrow());
+        }
+        return 0;
+    }
+
+    private Run createRun() {
+        if (options.getProfile() == Profile.FLEET && fleet == null) {
+            throw new CommandLine.ParameterException(spec.commandLine(), "the profile fleet requires --role");
+        }
+        try {
+            scenarioNames.forEach(Scenarios::findScenario);
+            return new Run(options, new Dataset(options.createScale()), scenarioNames);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private void printResult(ObjectNode result) throws IOException {
+        String json = Figures.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result);
+        FileTrees.writeText(options.getOutputDirectory().resolve("result.json"), json + "\n");
+        PrintWriter output = spec.commandLine().getOut();
+        output.println(json);
+        JsonNode reassignment = result.path("scenarios").path(Scenarios.MAIN_SCENARIO);
+        if (!reassignment.isMissingNode()) {
+            int clientCount = result.path("checksumOnlyOfficeCount").asInt();
+            JsonNode seconds = reassignment.path("seconds");
+            reassignment
+                    .findValues(FloorVariant.BARE.getLabel())
+                    .forEach(floor -> output.println("office floor: " + floor.path("seconds") + " s"));
+            output.println("reassignment time: " + seconds.path("median") + " s (median; " + seconds.path("min")
+                    + " to " + seconds.path("max")
+                    + (clientCount == 0 ? ")" : "; " + clientCount + " offices are checksum-only clients)"));
+        }
+        output.flush();
+    }
+}

@@ -1,0 +1,212 @@
+package dev.slicerelay.benchmark;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.OfficeHost;
+import dev.slicerelay.benchmark.deploy.Options;
+import dev.slicerelay.benchmark.deploy.Product;
+import dev.slicerelay.benchmark.deploy.RelayHost;
+import dev.slicerelay.benchmark.deploy.RunEnd;
+import dev.slicerelay.benchmark.deploy.SourceHost;
+import dev.slicerelay.benchmark.measure.ClockOffset;
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.MachineReport;
+import dev.slicerelay.benchmark.measure.UsageMonitor;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** One machine's role in a run on several machines. The source outlives runs; each other role ends with its run. */
+final class Fleet {
+    private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
+    private static final String SOURCE_RECORD = "source";
+
+    private enum Role {
+        SOURCE,
+        RELAY,
+        OFFICES,
+        LOAD
+    }
+
+    /** Published once the source is generated and initialized. */
+    record PreparedSource(String scale, long postmasterPid, List<String> tokens, ObjectNode setup) {}
+
+    @Option(
+            names = "--role",
+            required = true,
+            description = "source, relay, offices, or load, which runs on the source's machine.")
+    private Role role;
+
+    @Option(
+            names = "--source-address",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "Where the source listens.")
+    private String sourceAddress;
+
+    @Option(
+            names = "--relay-addresses",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Where the relays listen.")
+    private List<String> relayAddresses;
+
+    @Option(
+            names = "--office-machines",
+            required = true,
+            paramLabel = "N",
+            description = "The number of machines with the role offices.")
+    private int officeMachineCount;
+
+    @Option(names = "--index", paramLabel = "N", description = "This machine's index within its role, from 0.")
+    private int index;
+
+    @Option(
+            names = "--run",
+            defaultValue = "1",
+            paramLabel = "NAME",
+            description = "A name that no earlier run on this source has had. Default: 1.")
+    private String runName;
+
+    /** Returns the result in the role load, and nothing in the others. */
+    Optional<ObjectNode> runRole(Run run) throws Exception {
+        int machineCount = role == Role.RELAY ? relayAddresses.size() : officeMachineCount;
+        if (index < 0 || index >= machineCount) {
+            throw new IllegalArgumentException("--index " + index + " must be from 0 to " + (machineCount - 1));
+        }
+        FleetRecords records = new FleetRecords(getDatabase(FleetRecords.DATABASE_NAME));
+        if (role == Role.SOURCE) {
+            runSource(run, records);
+            return Optional.empty();
+        }
+        LOG.info("Waiting for the source at {}", sourceAddress);
+        PreparedSource source = records.awaitRecords(SOURCE_RECORD, 1, PreparedSource.class, qualifyName("failure"))
+                .getFirst();
+        if (records.countRecords(qualifyName("end")) > 0
+                || !source.scale().equals(run.dataset().getScale().toString())) {
+            throw new IllegalArgumentException(
+                    "--run " + runName + " must be a new name, and the sizes must be the source's: " + source.scale());
+        }
+        try (Product product = new Product(run.options(), getDatabase(SourceHost.DATABASE_NAME));
+                UsageMonitor monitor = new UsageMonitor()) {
+            if (role == Role.LOAD) {
+                return Optional.of(runLoad(run, records, source, product, monitor));
+            }
+            records.addRecord(
+                    qualifyName("report"),
+                    role == Role.RELAY
+                            ? runRelay(run.options(), records, product, monitor)
+                            : runOffices(run, records, source, product, monitor));
+            return Optional.empty();
+        } catch (Exception e) {
+            records.addRecord(qualifyName("failure"), role + " " + index + ": " + e);
+            throw e;
+        }
+    }
+
+    private void runSource(Run run, FleetRecords records) throws Exception {
+        try (SourceHost host =
+                        new SourceHost(run.options(), Map.of("listen_addresses", "*", "port", getPort(sourceAddress)));
+                Product product = new Product(run.options(), host.getDatabase())) {
+            ObjectNode setup = host.prepareSource(run.dataset(), product);
+            host.getServer().createDatabase(FleetRecords.DATABASE_NAME);
+            records.createTable();
+            records.addRecord(
+                    SOURCE_RECORD,
+                    new PreparedSource(
+                            run.dataset().getScale().toString(),
+                            host.getServer().getPid(),
+                            host.createTokens(run.dataset(), product),
+                            setup));
+            LOG.info("The source is ready, and runs until this process is stopped");
+            Thread.currentThread().join();
+        }
+    }
+
+    private MachineReport runRelay(Options options, FleetRecords records, Product product, UsageMonitor monitor)
+            throws Exception {
+        ClockOffset offset = ClockOffset.measureOffset(product.getSource());
+        String address = relayAddresses.get(index);
+        RelayHost relay = new RelayHost(
+                product,
+                monitor,
+                "0.0.0.0:" + getPort(address),
+                options.getDataDirectory().resolve("relay-" + (index + 1)),
+                "--advertise",
+                address);
+        records.addRecord(qualifyName("relay-start"), Figures.measureSeconds(relay::startRelay));
+        FileTrees.writeText(
+                options.getOutputDirectory().resolve("relay.pid"),
+                relay.getProcess().getPid() + "\n");
+        awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
+        relay.getProcess().stop();
+        return MachineReport.createReport(
+                monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())), product.readWarnings());
+    }
+
+    private MachineReport runOffices(
+            Run run, FleetRecords records, PreparedSource source, Product product, UsageMonitor monitor)
+            throws Exception {
+        List<Integer> offices = run.dataset().getOffices().stream()
+                .filter(office -> office % officeMachineCount == index)
+                .toList();
+        awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
+        ClockOffset offset = ClockOffset.measureOffset(product.getSource());
+        try (OfficeHost host = new OfficeHost(
+                run.options(), product, monitor, run.options().getDataDirectory(), offices, source.tokens())) {
+            LOG.info("Starting {} offices", offices.size());
+            host.startOffices(offices, relayAddresses);
+            RunEnd end = awaitRecords(records, "end", 1, RunEnd.class).getFirst();
+            MachineReport report = host.finishRun(
+                    run.dataset(), end, monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())));
+            records.addRecord(qualifyName("offices-stopped"), index);
+            return report;
+        }
+    }
+
+    private ObjectNode runLoad(
+            Run run, FleetRecords records, PreparedSource source, Product product, UsageMonitor monitor)
+            throws Exception {
+        Run.monitorSourceMachine(monitor, source.postmasterPid());
+        ObjectNode setup = source.setup();
+        setup.putPOJO("relayStartSeconds", awaitRecords(records, "relay-start", relayAddresses.size(), Double.class));
+        LOG.info("Waiting for {} offices", run.dataset().getOffices().size());
+        setup.put(
+                "officeStartSeconds",
+                Figures.measureSeconds(
+                        () -> product.waitForOffices(run.dataset().getOffices())));
+        return run.runScenarios(product, null, setup, end -> {
+            records.addRecord(qualifyName("end"), end);
+            LOG.info("Waiting for the machines to verify their offices and report");
+            List<MachineReport> reports = new ArrayList<>(
+                    awaitRecords(records, "report", relayAddresses.size() + officeMachineCount, MachineReport.class));
+            reports.add(MachineReport.createReport(monitor, ClockOffset.SAME_MACHINE, List.of()));
+            return reports;
+        });
+    }
+
+    private <T> List<T> awaitRecords(FleetRecords records, String name, int count, Class<T> type)
+            throws SQLException, IOException {
+        return records.awaitRecords(qualifyName(name), count, type, qualifyName("failure"));
+    }
+
+    private String qualifyName(String name) {
+        return runName + "/" + name;
+    }
+
+    private Database getDatabase(String name) {
+        return new Database("jdbc:postgresql://" + sourceAddress + "/" + name + "?user=postgres");
+    }
+
+    private static String getPort(String address) {
+        return address.substring(address.lastIndexOf(':') + 1);
+    }
+}

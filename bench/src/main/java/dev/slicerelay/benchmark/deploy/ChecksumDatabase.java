@@ -1,0 +1,107 @@
+package dev.slicerelay.benchmark.deploy;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowBlock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the sum of key hashes of each table in place of its rows. It requires Finvale's single integer keys. */
+final class ChecksumDatabase implements OfficeDatabase {
+    private static final long MODULUS = 1_000_000_007;
+    private static final long OFFSET = 123_456_789;
+
+    /** The hash of a key, as {@link #addChunk} computes it. */
+    static final String KEY_HASH_SQL = "(id + " + OFFSET + ") * (id + " + OFFSET + ") % " + MODULUS;
+
+    private Map<String, Long> checksums = Map.of();
+    private Position position = Position.NONE;
+    private @Nullable Schema schema;
+    private long rowCount;
+
+    long getChecksum(String table) {
+        return checksums.getOrDefault(table, 0L);
+    }
+
+    @Override
+    public OfficeReport getReport() {
+        return new OfficeReport(position, rowCount, 0, 0, 0, false, "");
+    }
+
+    @Override
+    public @Nullable Schema getSchema() {
+        return schema;
+    }
+
+    @Override
+    public void applyDelivery(
+            Schema newSchema,
+            Position from,
+            Supplier<Position> to,
+            Iterable<Message.Chunk> chunks,
+            long expectedRowCount) {
+        if (!from.equals(position)) {
+            throw new IllegalStateException("a delivery starts at " + from + ", but the client is at " + position);
+        }
+        Map<String, Long> newChecksums = new HashMap<>(checksums);
+        long newRowCount = rowCount;
+        for (Message.Chunk chunk : chunks) {
+            newRowCount += addChunk(newSchema, chunk, newChecksums);
+        }
+        position = to.get();
+        schema = newSchema;
+        checksums = newChecksums;
+        rowCount = newRowCount;
+    }
+
+    /** Returns the change of the row count. */
+    private static long addChunk(Schema schema, Message.Chunk chunk, Map<String, Long> checksums) {
+        RowBlock rows = ChunkCodec.decodeChunk(schema, chunk);
+        if (chunk.operation() == Operation.UPDATE) {
+            return 0;
+        }
+        Table table = schema.getTable(chunk.table());
+        long sign = chunk.operation() == Operation.INSERT ? 1 : -1;
+        int keyColumn =
+                chunk.operation() == Operation.INSERT ? table.keyColumns().getFirst() : 0;
+        long sum = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long shiftedKey = rows.moveTo(row).getLong(keyColumn) + OFFSET;
+            sum += shiftedKey * shiftedKey % MODULUS;
+        }
+        checksums.merge(table.name(), sign * sum, Long::sum);
+        return sign * rows.getRowCount();
+    }
+
+    @Override
+    public boolean retryExceptions() {
+        return false;
+    }
+
+    @Override
+    public long getExceptionVersion() {
+        return 0;
+    }
+
+    @Override
+    public ExceptionPage readExceptions(long cursor, int limit) {
+        return new ExceptionPage(List.of(), 0, true);
+    }
+
+    @Override
+    public Inspection openInspection(Schema inspectedSchema) {
+        throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
+    }
+
+    @Override
+    public void close() {}
+}

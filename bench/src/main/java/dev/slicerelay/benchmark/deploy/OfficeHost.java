@@ -1,0 +1,152 @@
+package dev.slicerelay.benchmark.deploy;
+
+import dev.slicerelay.benchmark.floor.OfficeFloor;
+import dev.slicerelay.benchmark.measure.ClockOffset;
+import dev.slicerelay.benchmark.measure.DeliveryLog;
+import dev.slicerelay.benchmark.measure.MachineReport;
+import dev.slicerelay.benchmark.measure.UsageMonitor;
+import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.finvale.Parallel;
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.oracle.SliceOracle;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The offices of one machine: SQLite office processes, and checksum-only clients above {@code --process-offices}. */
+public final class OfficeHost implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OfficeHost.class);
+    private static final String NAME_PREFIX = "office-";
+
+    private final Options options;
+    private final Product product;
+    private final Path directory;
+    private final List<Integer> offices;
+    private final Map<Integer, OfficeProcess> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, ChecksumClient> checksumClients = new ConcurrentHashMap<>();
+
+    /** Offices continue from any databases in {@code directory}. {@code tokens} has those of all offices, in order. */
+    public OfficeHost(
+            Options options,
+            Product product,
+            UsageMonitor monitor,
+            Path directory,
+            List<Integer> offices,
+            List<String> tokens) {
+        this.options = options;
+        this.product = product;
+        this.directory = directory;
+        this.offices = offices;
+        for (int office : offices) {
+            FileTrees.writeText(resolveFile(office, "office.token"), tokens.get(office - 1));
+            FileTrees.deleteTree(resolveFile(office, "deliveries.log"));
+        }
+        monitor.addRole("offices", () -> product.streamPids(name -> name.startsWith(NAME_PREFIX)));
+    }
+
+    public void startOffices(List<Integer> startedOffices, List<String> relayAddresses) throws Exception {
+        Parallel.forEach(startedOffices, Parallel.CORE_COUNT, office -> {
+            Path tokenFile = resolveFile(office, "office.token");
+            Path deliveryLog = resolveFile(office, "deliveries.log");
+            if (office > options.getProcessOfficeCount()) {
+                checksumClients.put(office, new ChecksumClient(relayAddresses, tokenFile, deliveryLog));
+            } else {
+                OfficeProcess process = new OfficeProcess(
+                        product.getLauncher(),
+                        office.toString(),
+                        getDatabase(office),
+                        tokenFile,
+                        relayAddresses,
+                        product.getLogDirectory(),
+                        List.of("--delivery-log", deliveryLog.toString()));
+                processes.put(office, product.startNode(process));
+            }
+        });
+    }
+
+    public void stopOffices(List<Integer> stoppedOffices) throws Exception {
+        List<OfficeProcess> running = stoppedOffices.stream()
+                .map(processes::remove)
+                .filter(Objects::nonNull)
+                .toList();
+        Parallel.forEach(running, 4 * Parallel.CORE_COUNT, OfficeProcess::stop);
+    }
+
+    public Database getDatabase(int office) {
+        return Database.ofSqliteFile(resolveFile(office, "database/office.db"));
+    }
+
+    public void deleteDatabases(List<Integer> stoppedOffices) {
+        stoppedOffices.forEach(office -> FileTrees.deleteTree(resolveFile(office, "database")));
+    }
+
+    public void backUpDatabases(List<Integer> stoppedOffices) {
+        stoppedOffices.forEach(
+                office -> FileTrees.copyTree(resolveFile(office, "database"), resolveFile(office, "backup")));
+    }
+
+    public void restoreDatabases(List<Integer> stoppedOffices) {
+        stoppedOffices.forEach(
+                office -> FileTrees.copyTree(resolveFile(office, "backup"), resolveFile(office, "database")));
+        CommandResult.run(List.of("sync")).requireSuccess();
+    }
+
+    /** Stops the offices, verifies them and measures the floor. Throws if an office differs from its slice. */
+    public MachineReport finishRun(Dataset dataset, RunEnd end, UsageMonitor monitor, ClockOffset offset)
+            throws Exception {
+        product.requireLiveNodes();
+        Map<Integer, Path> files = processes.keySet().stream()
+                .collect(Collectors.toMap(
+                        office -> office, office -> Path.of(getDatabase(office).getTarget())));
+        stopOffices(offices);
+        close();
+        List<Integer> verifiedOffices =
+                offices.stream().filter(end.officesToVerify()::contains).toList();
+        LOG.info("Verifying {} offices", verifiedOffices.size());
+        List<Long> rowCounts = Parallel.map(verifiedOffices, Parallel.CORE_COUNT, this::verifyOffice);
+        List<MachineReport.Floor> floors = List.of();
+        if (end.floorListId() != 0 && !options.getFloorVariants().isEmpty()) {
+            LOG.info("Measuring the office floor");
+            floors = OfficeFloor.measureFloors(
+                    dataset.getMoves().get(end.floorListId() - 1), files, options.getFloorVariants());
+        }
+        Map<Integer, DeliveryLog> deliveries = offices.stream()
+                .collect(Collectors.toMap(
+                        office -> office,
+                        office ->
+                                DeliveryLog.readFile(resolveFile(office, "deliveries.log"), offset.estimateMicros())));
+        return MachineReport.createReport(monitor, offset, product.readWarnings())
+                .withOffices(deliveries, rowCounts, floors);
+    }
+
+    /** Returns the office's row count. */
+    private long verifyOffice(int office) {
+        SliceOracle oracle = new SliceOracle(product.getSource(), Dataset.readRules());
+        ChecksumClient client = checksumClients.get(office);
+        SliceOracle.SliceComparison comparison = client == null
+                ? oracle.compareOffice(Integer.toString(office), getDatabase(office))
+                : client.compareChecksums(oracle, Integer.toString(office));
+        if (!comparison.differences().isEmpty()) {
+            throw new IllegalStateException(
+                    "office " + office + " differs from its slice:\n" + String.join("\n", comparison.differences()));
+        }
+        return comparison.expectedRowCount();
+    }
+
+    private Path resolveFile(int office, String name) {
+        return directory.resolve(NAME_PREFIX + office).resolve(name);
+    }
+
+    @Override
+    public void close() throws Exception {
+        Parallel.forEach(checksumClients.values(), checksumClients.size(), ChecksumClient::close);
+    }
+}

@@ -1,0 +1,214 @@
+package dev.slicerelay.benchmark.deploy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.slicerelay.benchmark.floor.FloorVariant;
+import dev.slicerelay.finvale.PeakLoad;
+import dev.slicerelay.finvale.Scale;
+import dev.slicerelay.testkit.Launcher;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command line options that size a benchmark. An absent option takes its value from the profile. */
+@SuppressWarnings("FieldCanBeFinal")
+public final class Options {
+    private static final int CHANGE_RATE_PER_CLIENT = 250;
+    private static final int SINGLE_ROW_CLIENT_FACTOR = 4;
+
+    @Parameters(index = "0", paramLabel = "PROFILE", description = "One of ${COMPLETION-CANDIDATES}.")
+    private Profile profile;
+
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            defaultValue = "${sys:slicerelay.launcher}",
+            description = "The bin/slicerelay of the checkout to measure. Default: this checkout's.")
+    private Path launcher;
+
+    @Option(
+            names = "--data-dir",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "Where the databases are created. Default: ${DEFAULT-VALUE}.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--output-dir",
+            paramLabel = "DIR",
+            defaultValue = "target/benchmark",
+            description = "Receives result.json, plots and logs. Default: ${DEFAULT-VALUE}.")
+    private Path outputDirectory;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The seed of the generator.")
+    private @Nullable Long seed;
+
+    @Option(names = "--rows", paramLabel = "N", description = "Rows in the source.")
+    private @Nullable Long rowCount;
+
+    @Option(names = "--offices", paramLabel = "N", description = "Offices in the source.")
+    private @Nullable Integer officeCount;
+
+    @Option(
+            names = "--process-offices",
+            paramLabel = "N",
+            description = "Offices that are real processes. The others are checksum-only clients.")
+    private @Nullable Integer processOfficeCount;
+
+    @Option(
+            names = "--relays",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "Relays of a run on one machine. Default: ${DEFAULT-VALUE}.")
+    private int relayCount;
+
+    @Option(
+            names = "--moves",
+            paramLabel = "N",
+            description = "Repetitions of the reassignment, each with another list.")
+    private @Nullable Integer moveCount;
+
+    @Option(
+            names = "--moved-prices",
+            paramLabel = "N",
+            description = "Prices in a moved list. The other scenarios' sizes are proportional to it.")
+    private @Nullable Integer movedPriceCount;
+
+    @Option(names = "--gainers", paramLabel = "N", description = "Offices that gain a moved list.")
+    private @Nullable Integer gainerCount;
+
+    @Option(names = "--losers", paramLabel = "N", description = "Offices that lose a moved list.")
+    private @Nullable Integer loserCount;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Offered row changes per second.")
+    private @Nullable Integer changeRate;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "The length of a lag measurement. Warm-ups and faults are proportional to it.")
+    private @Nullable Integer seconds;
+
+    @Option(
+            names = "--verified-offices",
+            paramLabel = "N",
+            defaultValue = "50",
+            description = "Random office databases to compare with SQL. Default: ${DEFAULT-VALUE}.")
+    private int verifiedOfficeCount;
+
+    @Option(
+            names = "--floors",
+            paramLabel = "VARIANT",
+            split = ",",
+            defaultValue = "bare",
+            description = "The floors to measure: bare, constrained. Default: ${DEFAULT-VALUE}.")
+    private List<FloorVariant> floorVariants;
+
+    @Option(names = "--no-floor", description = "Skips the office floor.")
+    private boolean skipsFloor;
+
+    @Option(
+            names = "--dark-offices",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Offices that return at once in dark-office. Default: ${DEFAULT-VALUE}.")
+    private int darkOfficeCount;
+
+    @Option(
+            names = "--other-records",
+            paramLabel = "N",
+            description = "Records that dark-office writes for another office. Default: 0.")
+    private long otherRecordCount;
+
+    @Option(
+            names = "--links",
+            paramLabel = "MBIT",
+            split = ",",
+            defaultValue = "0,10",
+            description =
+                    "Link speeds of dark-office in Mbit/s, with a 40 ms round trip; 0 is loopback. Default: ${DEFAULT-VALUE}.")
+    private List<Double> linkSpeeds;
+
+    @Option(names = "--postgres-setting", paramLabel = "NAME=VALUE", description = "A setting of the source server.")
+    private Map<String, String> postgresSettings = new HashMap<>();
+
+    public Profile getProfile() {
+        return profile;
+    }
+
+    public Launcher getLauncher() {
+        return new Launcher(launcher);
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory.toAbsolutePath();
+    }
+
+    public Path getOutputDirectory() {
+        return outputDirectory.toAbsolutePath();
+    }
+
+    public Scale createScale() {
+        return new Scale(
+                requireNonNullElse(seed, profile.scale.seed()),
+                requireNonNullElse(rowCount, profile.scale.rowCount()),
+                requireNonNullElse(officeCount, profile.scale.officeCount()),
+                requireNonNullElse(moveCount, profile.scale.moveCount()),
+                requireNonNullElse(movedPriceCount, profile.scale.movedPriceCount()),
+                requireNonNullElse(gainerCount, profile.scale.gainerCount()),
+                requireNonNullElse(loserCount, profile.scale.loserCount()));
+    }
+
+    public PeakLoad.Settings createLoadSettings(int maximumRowCount) {
+        int clientCount = Math.max(8, getChangeRate() / CHANGE_RATE_PER_CLIENT);
+        return new PeakLoad.Settings(
+                getChangeRate(),
+                maximumRowCount,
+                maximumRowCount == 1 ? SINGLE_ROW_CLIENT_FACTOR * clientCount : clientCount);
+    }
+
+    public int getProcessOfficeCount() {
+        return Math.min(
+                createScale().officeCount(), requireNonNullElse(processOfficeCount, profile.processOfficeCount));
+    }
+
+    public int getRelayCount() {
+        return relayCount;
+    }
+
+    public int getChangeRate() {
+        return requireNonNullElse(changeRate, profile.changeRate);
+    }
+
+    public int getSeconds() {
+        return requireNonNullElse(seconds, profile.seconds);
+    }
+
+    public int getVerifiedOfficeCount() {
+        return verifiedOfficeCount;
+    }
+
+    public List<FloorVariant> getFloorVariants() {
+        return skipsFloor ? List.of() : floorVariants;
+    }
+
+    public int getDarkOfficeCount() {
+        return darkOfficeCount;
+    }
+
+    public long getOtherRecordCount() {
+        return otherRecordCount;
+    }
+
+    public List<Double> getLinkSpeeds() {
+        return linkSpeeds;
+    }
+
+    Map<String, String> getPostgresSettings() {
+        return postgresSettings;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.slicerelay.benchmark.deploy;
+
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.Launcher;
+import dev.slicerelay.testkit.NodeProcess;
+import dev.slicerelay.testkit.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The build under test: runs its commands against one source, and tracks the nodes that it runs on this machine. */
+public final class Product implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofHours(2);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Product.class);
+    private static final int LOG_TAIL_LENGTH = 1500;
+    private static final int PROGRESS_LENGTH = 200;
+
+    private final Options options;
+    private final Database source;
+    private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+
+    public Product(Options options, Database source) {
+        this.options = options;
+        this.source = source;
+    }
+
+    public Database getSource() {
+        return source;
+    }
+
+    /** Runs {@code slicerelay ARGUMENTS --source URL}. */
+    public CommandResult runCommand(String... arguments) {
+        return getLauncher()
+                .run(Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
+                        .toList());
+    }
+
+    /** Waits until {@code offices} have applied everything committed so far, and throws if a node exits meanwhile. */
+    public void waitForOffices(List<Integer> offices) {
+        String[] arguments = Stream.concat(
+                        Stream.of("wait", "--timeout=60s"), offices.stream().map(office -> "--office=" + office))
+                .toArray(String[]::new);
+        Polling.waitUntil("the offices are current", TIMEOUT, () -> {
+            requireLiveNodes();
+            CommandResult result = runCommand(arguments);
+            if (result.exitStatus() == 1) {
+                LOG.info("Still waiting for offices: {}", getTail(result.stdout() + result.stderr(), PROGRESS_LENGTH));
+                return false;
+            }
+            result.requireSuccess();
+            return true;
+        });
+    }
+
+    /** Returns the warnings and errors in the logs of this machine's nodes. */
+    public List<String> readWarnings() {
+        return nodes.stream()
+                .flatMap(node -> node.readWarnings().stream().map(line -> node.getName() + ": " + line))
+                .distinct()
+                .toList();
+    }
+
+    Launcher getLauncher() {
+        return options.getLauncher();
+    }
+
+    Path getLogDirectory() {
+        return options.getOutputDirectory().resolve("logs");
+    }
+
+    /** The first start of a name discards the log that an earlier run left in the output directory. */
+    synchronized <T extends NodeProcess> T startNode(T node) {
+        if (nodes.stream().noneMatch(other -> other.getName().equals(node.getName()))) {
+            FileTrees.deleteTree(node.getLogFile());
+        }
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+
+    void requireLiveNodes() {
+        for (NodeProcess node : nodes) {
+            if (node.hasExitedUnexpectedly()) {
+                throw new IllegalStateException(
+                        node.getName() + " exited:\n" + getTail(node.readLog(), LOG_TAIL_LENGTH));
+            }
+        }
+    }
+
+    LongStream streamPids(Predicate<String> nameFilter) {
+        return nodes.stream().filter(node -> nameFilter.test(node.getName())).flatMapToLong(node -> {
+            synchronized (node) {
+                return node.isAlive() ? LongStream.of(node.getPid()) : LongStream.empty();
+            }
+        });
+    }
+
+    private static String getTail(String text, int length) {
+        return text.substring(Math.max(0, text.length() - length)).strip();
+    }
+
+    @Override
+    public void close() {
+        nodes.reversed().forEach(NodeProcess::kill);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.slicerelay.benchmark.deploy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.benchmark.measure.UsageMonitor;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.Ports;
+import dev.slicerelay.testkit.RelayProcess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One relay process with default settings, and its readiness endpoint. */
+public final class RelayHost {
+    private final Product product;
+    private final String address;
+    private final Path dataDirectory;
+    private final String httpAddress = "127.0.0.1:" + Ports.allocatePort();
+    private final List<String> arguments;
+    private @Nullable RelayProcess process;
+
+    /** The relay's role in {@code monitor} is the last element of {@code dataDirectory}. */
+    public RelayHost(
+            Product product, UsageMonitor monitor, String address, Path dataDirectory, String... extraArguments) {
+        this.product = product;
+        this.address = address;
+        this.dataDirectory = dataDirectory;
+        arguments = Stream.concat(Stream.of("--http", httpAddress), Stream.of(extraArguments))
+                .toList();
+        String name = String.valueOf(dataDirectory.getFileName());
+        monitor.addRole(name, () -> product.streamPids(name::equals));
+    }
+
+    public RelayProcess getProcess() {
+        return requireNonNull(process, "the relay has not been started");
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory;
+    }
+
+    /** Starts the relay and waits until it is ready. */
+    public void startRelay() {
+        startRelay(product.getSource());
+    }
+
+    void startRelay(Database sourceRoute) {
+        process = product.startNode(new RelayProcess(
+                product.getLauncher(), sourceRoute, address, dataDirectory, product.getLogDirectory(), arguments));
+        Polling.waitUntil("relay " + address + " is ready", Product.TIMEOUT, this::isReady);
+    }
+
+    private boolean isReady() {
+        product.requireLiveNodes();
+        try (InputStream _ =
+                URI.create("http://" + httpAddress + "/readyz").toURL().openStream()) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

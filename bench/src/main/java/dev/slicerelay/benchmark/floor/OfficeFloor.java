@@ -1,0 +1,156 @@
+package dev.slicerelay.benchmark.floor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.MachineReport;
+import dev.slicerelay.finvale.Move;
+import dev.slicerelay.finvale.Parallel;
+import dev.slicerelay.testkit.CommandResult;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
+
+/**
+ * Measures the office floor: bare JDBC loops repeat the row writes of a move in the files of the stopped offices, with
+ * one durable transaction per office. The rows are read and decoded before the clock starts, and WAL checkpoints run
+ * after it stops. The files hold their previous rows again afterwards.
+ */
+public final class OfficeFloor {
+    /** Two threads per core keep the cores busy while some wait for fsync. */
+    private static final int THREAD_COUNT = 2 * Parallel.CORE_COUNT;
+
+    private static final String UNTIMED_PRAGMAS = FloorVariant.BARE.getPragmas() + "; PRAGMA synchronous = OFF";
+
+    /** The rows that enter or leave one office, parents first. */
+    private record Difference(Path file, boolean gains, List<TableRows> tables) {
+        void writeRows(Connection office, boolean inserts) throws SQLException {
+            for (TableRows table : inserts ? tables : tables.reversed()) {
+                if (inserts) {
+                    table.insertRows(office);
+                } else {
+                    table.deleteRows(office);
+                }
+            }
+            office.commit();
+        }
+    }
+
+    private OfficeFloor() {}
+
+    /** {@code move} must be applied in {@code files}, which may hold only some of its offices. */
+    public static List<MachineReport.Floor> measureFloors(
+            Move move, Map<Integer, Path> files, List<FloorVariant> variants) throws Exception {
+        List<Integer> offices = Stream.concat(move.gainers().stream(), move.losers().stream())
+                .filter(files::containsKey)
+                .toList();
+        int gainer = offices.stream()
+                .filter(move.gainers()::contains)
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalStateException("the floor needs a gaining office on each machine; pass --no-floor"));
+        List<TableRows> closure;
+        try (Connection office = openConnection(requireNonNull(files.get(gainer)), UNTIMED_PRAGMAS)) {
+            closure = TableRows.readClosure(office, move.list().id());
+        }
+        List<Difference> differences = Parallel.map(
+                offices,
+                THREAD_COUNT,
+                office -> undoMove(
+                        requireNonNull(files.get(office)), move.gainers().contains(office), closure));
+        List<MachineReport.Floor> floors = new ArrayList<>();
+        for (FloorVariant variant : variants) {
+            if (!floors.isEmpty()) {
+                Parallel.forEach(differences, THREAD_COUNT, OfficeFloor::undoDifference);
+            }
+            floors.add(describeFloor(move, variant, timeDifferences(differences, variant), differences));
+        }
+        return floors;
+    }
+
+    /** Restores the state before the move, and returns the rows that differ. */
+    private static Difference undoMove(Path file, boolean gains, List<TableRows> closure) throws SQLException {
+        List<TableRows> tables = new ArrayList<>();
+        try (Connection office = openConnection(file, UNTIMED_PRAGMAS)) {
+            for (TableRows table : gains ? closure.reversed() : closure) {
+                if (gains) {
+                    tables.addFirst(table.deleteUnreferencedRows(office));
+                } else {
+                    tables.add(table.findAbsentRows(office));
+                    tables.getLast().insertRows(office);
+                }
+            }
+            office.commit();
+        }
+        return new Difference(file, gains, tables);
+    }
+
+    private static void undoDifference(Difference difference) throws SQLException {
+        try (Connection office = openConnection(difference.file(), UNTIMED_PRAGMAS)) {
+            difference.writeRows(office, !difference.gains());
+        }
+    }
+
+    private static double timeDifferences(List<Difference> differences, FloorVariant variant) throws Exception {
+        // Writeback of the preparation's dirty pages would delay the timed commits.
+        CommandResult.run(List.of("sync")).requireSuccess();
+        String pragmas = variant.getPragmas()
+                + "; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 0";
+        List<Connection> connections =
+                Parallel.map(differences, THREAD_COUNT, difference -> openConnection(difference.file(), pragmas));
+        List<Integer> indexes = IntStream.range(0, differences.size()).boxed().toList();
+        try {
+            return Figures.measureSeconds(() -> Parallel.forEach(indexes, THREAD_COUNT, index -> {
+                differences
+                        .get(index)
+                        .writeRows(
+                                connections.get(index), differences.get(index).gains());
+                executeSql(connections.get(index), "PRAGMA shrink_memory");
+            }));
+        } finally {
+            Parallel.forEach(connections, THREAD_COUNT, Connection::close);
+        }
+    }
+
+    private static MachineReport.Floor describeFloor(
+            Move move, FloorVariant variant, double seconds, List<Difference> differences) {
+        return new MachineReport.Floor(
+                move.list().id(),
+                variant.getLabel(),
+                seconds,
+                differences.stream()
+                        .flatMap(difference -> difference.tables().stream())
+                        .mapToLong(table -> table.rows().size())
+                        .sum(),
+                differences.stream()
+                        .filter(Difference::gains)
+                        .flatMap(difference -> difference.tables().stream())
+                        .filter(table -> table.table().equals("product"))
+                        .map(table -> table.rows().size())
+                        .toList());
+    }
+
+    private static Connection openConnection(Path file, String pragmas) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setGetGeneratedKeys(false);
+        config.setOpenMode(SQLiteOpenMode.NOMUTEX);
+        Connection connection = config.createConnection("jdbc:sqlite:" + file);
+        executeSql(connection, pragmas + "; PRAGMA temp_store = MEMORY");
+        connection.setAutoCommit(false);
+        return connection;
+    }
+
+    private static void executeSql(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.executeUpdate(sql);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.slicerelay.benchmark.measure;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.slicerelay.testkit.FileTrees;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The deliveries that one office has committed, in order. */
+public record DeliveryLog(List<Entry> entries) {
+    /** One line of the file that {@code office --delivery-log} writes. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Entry(long horizon, long commitMicros, long rowCount, long byteCount, long beginMicros) {}
+
+    /** Reads the complete lines of {@code file}, and adds {@code clockOffsetMicros} to their times. */
+    public static DeliveryLog readFile(Path file, long clockOffsetMicros) {
+        String text = Files.exists(file) ? FileTrees.readText(file) : "";
+        return new DeliveryLog(text.substring(0, text.lastIndexOf('\n') + 1)
+                .lines()
+                .map(line -> Arrays.stream(line.split(" ", -1))
+                        .mapToLong(Long::parseLong)
+                        .toArray())
+                .map(fields -> new Entry(
+                        fields[0], fields[1] + clockOffsetMicros, fields[2], fields[3], fields[4] + clockOffsetMicros))
+                .toList());
+    }
+
+    /** Returns the delivery that contains the changes of {@code horizon}. */
+    public Optional<Entry> findDelivery(long horizon) {
+        return SortedLists.findFirst(entries, entry -> entry.horizon() >= horizon);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.slicerelay.benchmark.measure;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.slicerelay.finvale.Parallel;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one machine measured in a run. Times are converted to the source's clock.
+ *
+ * @param warnings the warnings and errors in the nodes' logs
+ * @param verifiedRowCounts the row count of each office that was found equal to its slice
+ */
+public record MachineReport(
+        String hardware,
+        long clockErrorMicros,
+        List<UsageMonitor.Sample> usage,
+        List<String> warnings,
+        Map<Integer, DeliveryLog> deliveries,
+        List<Long> verifiedRowCounts,
+        List<Floor> floors) {
+    /** The time that bare JDBC loops need for the row writes of one move in this machine's offices. */
+    public record Floor(
+            int listId, String variant, double seconds, long rowWriteCount, List<Integer> newProductCounts) {}
+
+    public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
+        String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";
+        return new MachineReport(
+                hardware,
+                offset.computeErrorMicros(),
+                monitor.getSamples(offset.estimateMicros()),
+                warnings,
+                Map.of(),
+                List.of(),
+                List.of());
+    }
+
+    public static long getMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    public MachineReport withOffices(
+            Map<Integer, DeliveryLog> deliveryLogs, List<Long> rowCounts, List<Floor> measuredFloors) {
+        return new MachineReport(hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, measuredFloors);
+    }
+}

@@ -1,0 +1,150 @@
+package dev.slicerelay.benchmark.measure;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.measure.UsageMonitor.Sample;
+import dev.slicerelay.finvale.Transaction.Commit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Joins the committed transactions of a run with the reports of its machines. */
+public final class Observations {
+    private final Recording recording;
+    private final List<MachineReport> machines;
+    private final Map<Integer, DeliveryLog> deliveries = new HashMap<>();
+
+    public Observations(Recording recording, List<MachineReport> machines) {
+        this.recording = recording;
+        this.machines = machines;
+        machines.forEach(machine -> deliveries.putAll(machine.deliveries()));
+    }
+
+    public Recording getRecording() {
+        return recording;
+    }
+
+    public Stream<MachineReport.Floor> streamFloors() {
+        return machines.stream().flatMap(machine -> machine.floors().stream());
+    }
+
+    public DeliveryLog getDeliveryLog(int office) {
+        return requireNonNull(deliveries.get(office), () -> "no machine reported office " + office);
+    }
+
+    /** Returns the deliveries that brought {@code commit} to {@code offices}, and throws if one is missing. */
+    public List<DeliveryLog.Entry> findDeliveries(Commit commit, List<Integer> offices) {
+        long horizon = recording.findHorizon(commit).number();
+        return offices.stream()
+                .map(office -> getDeliveryLog(office)
+                        .findDelivery(horizon)
+                        .orElseThrow(() ->
+                                new IllegalStateException("office " + office + " never applied horizon " + horizon)))
+                .toList();
+    }
+
+    /** Returns the interval from {@code commit} until the last of {@code offices} has durably applied it. */
+    public Interval findPropagation(Commit commit, List<Integer> offices) {
+        return new Interval(
+                recording.findCommitMicros(commit),
+                findDeliveries(commit, offices).stream()
+                        .mapToLong(DeliveryLog.Entry::commitMicros)
+                        .max()
+                        .orElseThrow());
+    }
+
+    /** Measures the lag of the transactions that committed in {@code interval}. */
+    public LagStatistics measureLag(Interval interval, IntPredicate officeFilter) {
+        LagStatistics statistics = new LagStatistics();
+        for (Commit commit : recording.findCommits(interval)) {
+            long horizon = recording.findHorizon(commit).number();
+            long commitMicros = recording.findCommitMicros(commit);
+            for (int office : recording.findAffectedOffices(commit, horizon)) {
+                if (officeFilter.test(office)) {
+                    getDeliveryLog(office)
+                            .findDelivery(horizon)
+                            .ifPresentOrElse(
+                                    delivery -> statistics.recordLag(
+                                            office, commitMicros, delivery.commitMicros() - commitMicros),
+                                    () -> statistics.recordUndelivered(office, commitMicros));
+                }
+            }
+        }
+        return statistics;
+    }
+
+    /** Returns the achieved write rate and the delivery traffic in {@code interval}. */
+    public ObjectNode describeTraffic(Interval interval) {
+        List<Commit> commits = recording.findCommits(interval);
+        double changeCount = commits.stream().mapToDouble(Commit::rowCount).sum();
+        List<DeliveryLog.Entry> entries = deliveries.values().stream()
+                .flatMap(log -> log.entries().stream())
+                .filter(entry -> interval.contains(entry.commitMicros()))
+                .toList();
+        double seconds = interval.toSeconds();
+        return Figures.createObject()
+                .put("achievedChangesPerSecond", Math.round(changeCount / seconds))
+                .put("transactionsPerSecond", Math.round(commits.size() / seconds))
+                .put("deliveriesPerSecond", Math.round(entries.size() / seconds))
+                .put(
+                        "officeRowWritesPerChange",
+                        Figures.roundValue(entries.stream()
+                                        .mapToDouble(DeliveryLog.Entry::rowCount)
+                                        .sum()
+                                / Math.max(1, changeCount)))
+                .put(
+                        "largestDeliveryRowCount",
+                        entries.stream()
+                                .mapToLong(DeliveryLog.Entry::rowCount)
+                                .max()
+                                .orElse(0))
+                .put(
+                        "wireBytesPerSecond",
+                        Math.round(entries.stream()
+                                        .mapToDouble(DeliveryLog.Entry::byteCount)
+                                        .sum()
+                                / seconds));
+    }
+
+    /** Returns each role's CPU and disk use in {@code interval}, summed over machines, and its highest memory use. */
+    public ObjectNode describeUsage(Interval interval) {
+        ObjectNode roles = Figures.createObject();
+        machines.stream()
+                .flatMap(machine -> machine.usage().stream())
+                .filter(sample -> sample.computeOverlap(interval) > 0)
+                .collect(Collectors.groupingBy(Sample::role, TreeMap::new, Collectors.toList()))
+                .forEach((role, samples) -> roles.putObject(role)
+                        .put("cores", Figures.roundValue(computeRate(samples, interval, Sample::cpuSeconds)))
+                        .put(
+                                "writeMibPerSecond",
+                                Math.round(computeRate(samples, interval, Sample::writtenBytes) / 0x1p20))
+                        .put(
+                                "anonymousMib",
+                                samples.stream()
+                                                .mapToLong(Sample::anonymousKib)
+                                                .max()
+                                                .orElseThrow()
+                                        / 1024)
+                        .put(
+                                "processPeakMib",
+                                samples.stream()
+                                                .mapToLong(Sample::peakResidentKib)
+                                                .max()
+                                                .orElseThrow()
+                                        / 1024));
+        return roles;
+    }
+
+    private static double computeRate(List<Sample> samples, Interval interval, ToDoubleFunction<Sample> counter) {
+        return samples.stream()
+                        .mapToDouble(sample -> counter.applyAsDouble(sample) * sample.computeOverlap(interval))
+                        .sum()
+                / interval.toSeconds();
+    }
+}

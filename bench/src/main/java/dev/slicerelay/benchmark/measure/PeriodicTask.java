@@ -1,0 +1,35 @@
+package dev.slicerelay.benchmark.measure;
+
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Runs a step once a second on its own thread. */
+public final class PeriodicTask implements AutoCloseable {
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
+    private final Future<?> future;
+
+    public PeriodicTask(Figures.Step step) {
+        future = executor.scheduleWithFixedDelay(() -> runStep(step), 0, 1, TimeUnit.SECONDS);
+    }
+
+    private static void runStep(Figures.Step step) {
+        try {
+            step.run();
+        } catch (Exception e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    /** Stops the task, and throws if a step has failed. */
+    @Override
+    public void close() {
+        executor.close();
+        if (future.state() == Future.State.FAILED) {
+            throw new IllegalStateException("a periodic measurement failed", future.exceptionNow());
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.slicerelay.benchmark.measure;
+
+import dev.slicerelay.finvale.Dataset;
+import dev.slicerelay.finvale.Move;
+import dev.slicerelay.finvale.PriceList;
+import dev.slicerelay.finvale.Transaction.Commit;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The transactions that the harness has committed, and the offices that each one affects. Thread-safe. */
+public final class Recording {
+    private final Dataset dataset;
+    private final HorizonLog horizons;
+    private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
+    private final List<CommittedMove> moves = new CopyOnWriteArrayList<>();
+
+    private record CommittedMove(Move move, Commit commit) {}
+
+    public Recording(Dataset dataset, HorizonLog horizons) {
+        this.dataset = dataset;
+        this.horizons = horizons;
+    }
+
+    public void addCommit(Commit commit) {
+        commits.add(commit);
+    }
+
+    public void addMove(Move move, Commit commit) {
+        moves.add(new CommittedMove(move, commit));
+    }
+
+    public List<Commit> findCommits(Interval interval) {
+        return commits.stream()
+                .filter(commit -> interval.contains(commit.commitMicros()))
+                .toList();
+    }
+
+    public HorizonLog.Entry findHorizon(Commit commit) {
+        return horizons.findHorizon(commit.transactionId());
+    }
+
+    /** Returns the earliest evidence of the commit: a client that is descheduled reads its clock late. */
+    public long findCommitMicros(Commit commit) {
+        return Math.min(commit.commitMicros(), findHorizon(commit).createdMicros());
+    }
+
+    Set<Integer> findAffectedOffices(Commit commit, long horizon) {
+        Set<Integer> offices = new HashSet<>(commit.offices());
+        dataset.getLists().stream()
+                .filter(commit.touchedLists())
+                .forEach(list -> offices.addAll(findHolders(list, horizon)));
+        return offices;
+    }
+
+    private List<Integer> findHolders(PriceList list, long horizon) {
+        List<Integer> holders = list.offices();
+        for (CommittedMove committed : moves) {
+            if (committed.move().list().id() == list.id()
+                    && findHorizon(committed.commit()).number() <= horizon) {
+                holders = committed.move().gainers();
+            }
+        }
+        return holders;
+    }
+}

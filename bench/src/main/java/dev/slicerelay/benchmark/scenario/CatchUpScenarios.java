@@ -1,0 +1,116 @@
+package dev.slicerelay.benchmark.scenario;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.LocalDeployment;
+import dev.slicerelay.benchmark.deploy.OfficeHost;
+import dev.slicerelay.benchmark.measure.DeliveryLog;
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.Interval;
+import dev.slicerelay.finvale.PeakLoad;
+import dev.slicerelay.finvale.PriceList;
+import dev.slicerelay.finvale.Transaction;
+import dev.slicerelay.finvale.Transaction.Commit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Offices that start far behind or empty. Times include the start of the office process. */
+final class CatchUpScenarios {
+    private CatchUpScenarios() {}
+
+    /** Offices miss 30 million updates of 2 million of their prices, and one gained and one lost list. */
+    static Scenario.Evaluation runDarkOffice(Workload workload) throws Exception {
+        OfficeHost host = workload.getDeployment().getOfficeHost();
+        List<Integer> allOffices = workload.getDataset().getOffices();
+        List<Integer> darkOffices = allOffices.subList(0, workload.getOptions().getDarkOfficeCount());
+        workload.verifyRandomOffices(darkOffices, 5);
+        List<PriceList> updatedLists = workload.createLists(workload.scaleSize(2_000_000), darkOffices);
+        List<PriceList> lostLists = workload.createLists(1, darkOffices);
+        List<PriceList> otherLists = workload.createLists(1, List.of(allOffices.getLast()));
+        workload.drainDeliveries();
+        host.stopOffices(darkOffices);
+        int recordCount = workload.scaleSize(30_000_000);
+        workload.commitTransaction(Transaction.createListReassignment(lostLists, List.of(), darkOffices));
+        double writeSeconds = Figures.measureSeconds(() -> workload.updatePrices(updatedLists, recordCount));
+        workload.updatePrices(otherLists, workload.getOptions().getOtherRecordCount());
+        workload.createLists(1, darkOffices);
+        host.backUpDatabases(darkOffices);
+        Map<String, Scenario.Evaluation> returns = new LinkedHashMap<>();
+        for (double megabitsPerSecond : workload.getOptions().getLinkSpeeds()) {
+            host.stopOffices(darkOffices);
+            host.restoreDatabases(darkOffices);
+            try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+                returns.put(
+                        megabitsPerSecond == 0 ? "loopback" : megabitsPerSecond + " Mbit/s",
+                        timeStart(workload, darkOffices, megabitsPerSecond));
+            }
+        }
+        host.stopOffices(darkOffices);
+        workload.getDeployment().startOffices(darkOffices, 0);
+        return observations -> {
+            ObjectNode figures = Figures.createObject()
+                    .put("officeCount", darkOffices.size())
+                    .put("recordCount", recordCount)
+                    .put("otherRecordCount", workload.getOptions().getOtherRecordCount())
+                    .put(
+                            "distinctRowCount",
+                            updatedLists.stream()
+                                    .mapToLong(PriceList::priceCount)
+                                    .sum())
+                    .put("writeSeconds", writeSeconds);
+            for (Map.Entry<String, Scenario.Evaluation> link : returns.entrySet()) {
+                figures.set(link.getKey(), link.getValue().computeFigures(observations));
+            }
+            return figures;
+        };
+    }
+
+    /** An office with more than 12 million rows in its slice starts with no database. */
+    static Scenario.Evaluation runSnapshot(Workload workload) throws Exception {
+        OfficeHost host = workload.getDeployment().getOfficeHost();
+        List<Integer> offices = List.of(2);
+        workload.verifyRandomOffices(offices, 1);
+        host.stopOffices(offices);
+        host.deleteDatabases(offices);
+        workload.createLists(workload.scaleSize(12_000_000), offices);
+        return timeStart(workload, offices, 0);
+    }
+
+    private static Scenario.Evaluation timeStart(Workload workload, List<Integer> offices, double megabitsPerSecond)
+            throws Exception {
+        LocalDeployment deployment = workload.getDeployment();
+        Commit lastMissed = workload.commitTransaction(Transaction.createBroadcast());
+        deployment
+                .getProduct()
+                .waitForOffices(workload.getDataset().getOffices().stream()
+                        .filter(office -> !offices.contains(office))
+                        .toList());
+        long startMicros = Transaction.readClockMicros();
+        deployment.startOffices(offices, megabitsPerSecond);
+        workload.drainDeliveries();
+        return observations -> {
+            Interval interval = new Interval(
+                    startMicros,
+                    observations.findPropagation(lastMissed, offices).endMicros());
+            List<DeliveryLog.Entry> deliveries = offices.stream()
+                    .flatMap(office -> observations.getDeliveryLog(office).entries().stream())
+                    .filter(entry -> entry.commitMicros() > startMicros && entry.commitMicros() <= interval.endMicros())
+                    .toList();
+            ObjectNode figures = Figures.createObject()
+                    .put("seconds", interval.toSeconds())
+                    .put(
+                            "rowsPerSecond",
+                            Math.round(deliveries.stream()
+                                            .mapToDouble(DeliveryLog.Entry::rowCount)
+                                            .sum()
+                                    / interval.toSeconds()));
+            figures.set("deliveries", ReassignmentScenario.describeStages(deliveries, startMicros));
+            figures.set(
+                    "uninvolvedLag",
+                    observations
+                            .measureLag(interval, office -> !offices.contains(office))
+                            .toJson());
+            return figures.set("usage", observations.describeUsage(interval));
+        };
+    }
+}

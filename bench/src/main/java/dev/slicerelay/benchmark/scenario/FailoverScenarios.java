@@ -1,0 +1,85 @@
+package dev.slicerelay.benchmark.scenario;
+
+import dev.slicerelay.benchmark.deploy.RelayHost;
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.Interval;
+import dev.slicerelay.benchmark.measure.LagPlot;
+import dev.slicerelay.finvale.PeakLoad;
+import dev.slicerelay.finvale.Transaction;
+import dev.slicerelay.finvale.Transaction.Commit;
+import dev.slicerelay.testkit.TcpProxy;
+import java.util.List;
+
+/** One relay fails at peak load, and returns. */
+final class FailoverScenarios {
+    private FailoverScenarios() {}
+
+    static Scenario.Evaluation runKill(Workload workload) throws Exception {
+        RelayHost relay = workload.getDeployment().getRelays().getFirst();
+        return runFault(workload, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
+    }
+
+    static Scenario.Evaluation runPause(Workload workload) throws Exception {
+        RelayHost relay = workload.getDeployment().getRelays().getLast();
+        return runFault(
+                workload,
+                "relay-pause",
+                () -> relay.getProcess().pause(),
+                () -> relay.getProcess().resume());
+    }
+
+    static Scenario.Evaluation runCut(Workload workload) throws Exception {
+        RelayHost relay = workload.getDeployment().getRelays().getFirst();
+        List<TcpProxy> proxies = workload.getDeployment().routeThroughProxies(relay);
+        workload.drainDeliveries();
+        Scenario.Evaluation evaluation = runFault(
+                workload,
+                "relay-cut",
+                () -> proxies.forEach(TcpProxy::blackhole),
+                () -> proxies.forEach(TcpProxy::heal));
+        workload.drainDeliveries();
+        workload.getDeployment().routeDirectly(relay);
+        return evaluation;
+    }
+
+    /** Kills a relay one second after the move's commit, with the default {@code --seconds}. */
+    static Scenario.Evaluation runKillDuringMove(Workload workload) throws Exception {
+        RelayHost relay = workload.getDeployment().getRelays().getFirst();
+        Scenario.Evaluation evaluation = ReassignmentScenario.runMove(
+                workload, workload.getDataset().getMoves().getLast(), "relay-kill-in-move", () -> {
+                    workload.sleepForFraction(1 / 30.0);
+                    relay.getProcess().kill();
+                });
+        relay.startRelay();
+        return evaluation;
+    }
+
+    /** The recovery time ends when every office has applied a transaction that committed after the fault. */
+    private static Scenario.Evaluation runFault(Workload workload, String name, Figures.Step fault, Figures.Step repair)
+            throws Exception {
+        try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            Interval before = workload.sleepForFraction(1 / 6.0);
+            long faultMicros = before.endMicros();
+            fault.run();
+            Commit probe = workload.commitTransaction(Transaction.createBroadcast());
+            long repairMicros = workload.sleepForFraction(1 / 2.0).endMicros();
+            repair.run();
+            workload.sleepForFraction(1 / 3.0);
+            Interval plotted = Interval.since(before.startMicros());
+            return observations -> {
+                String axisLabel =
+                        "seconds after the fault, which ends at " + Math.round((repairMicros - faultMicros) / 1e6);
+                new LagPlot(
+                                "Lag through a failover (" + name + ")",
+                                axisLabel,
+                                LoadScenarios.createSeries(observations, plotted, faultMicros))
+                        .writeFiles(workload.getOptions().getOutputDirectory(), name);
+                long recoveryMicros =
+                        observations.findPropagation(probe, probe.offices()).endMicros();
+                return LoadScenarios.describeLoad(observations, new Interval(faultMicros, plotted.endMicros()))
+                        .put("faultSeconds", Figures.toSeconds(repairMicros - faultMicros))
+                        .put("recoverySeconds", Figures.toSeconds(recoveryMicros - faultMicros));
+            };
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.slicerelay.benchmark.scenario;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.measure.DeliveryLog;
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.Interval;
+import dev.slicerelay.benchmark.measure.LagPlot;
+import dev.slicerelay.benchmark.measure.MachineReport;
+import dev.slicerelay.benchmark.measure.Observations;
+import dev.slicerelay.finvale.Move;
+import dev.slicerelay.finvale.PeakLoad;
+import dev.slicerelay.finvale.Transaction;
+import dev.slicerelay.finvale.Transaction.Commit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** The main number: the time from a move's commit until the last involved office has durably applied it, at peak load. */
+final class ReassignmentScenario {
+    private ReassignmentScenario() {}
+
+    static Scenario.Evaluation runMoves(Workload workload) throws Exception {
+        List<Scenario.Evaluation> evaluations = new ArrayList<>();
+        for (Move move : workload.getDataset().getMoves()) {
+            evaluations.add(
+                    runMove(workload, move, "reassignment-" + move.list().id(), () -> {}));
+        }
+        return observations -> {
+            List<ObjectNode> moves = new ArrayList<>();
+            for (Scenario.Evaluation evaluation : evaluations) {
+                moves.add(evaluation.computeFigures(observations));
+            }
+            ObjectNode figures = Figures.createObject();
+            figures.putArray("moves").addAll(moves);
+            return figures.set(
+                    "seconds",
+                    Figures.summarizeValues(moves.stream()
+                            .mapToDouble(move -> move.get("seconds").asDouble())));
+        };
+    }
+
+    static Scenario.Evaluation runMove(Workload workload, Move move, String plotName, Figures.Step afterCommit)
+            throws Exception {
+        workload.prepareMove(move);
+        try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            long startMicros = workload.sleepForFraction(1 / 6.0).startMicros();
+            long transactionStartMicros = Transaction.readClockMicros();
+            Commit commit = workload.commitMove(move);
+            afterCommit.run();
+            workload.drainDeliveries();
+            workload.sleepForFraction(1 / 6.0);
+            Interval plotted = Interval.since(startMicros);
+            return observations -> {
+                ObjectNode figures = describeMove(observations, move, commit);
+                long commitMicros = observations.getRecording().findCommitMicros(commit);
+                figures.put("transactionSeconds", Figures.toSeconds(commitMicros - transactionStartMicros));
+                List<LagPlot.Series> series = List.of(
+                        observations
+                                .measureLag(plotted, move::involvesOffice)
+                                .createSeries("p99, gaining and losing offices", 99, commitMicros),
+                        observations
+                                .measureLag(plotted, office -> !move.involvesOffice(office))
+                                .createSeries("p99, uninvolved offices", 99, commitMicros));
+                new LagPlot("Lag through a reassignment", "seconds after the reassignment's commit", series)
+                        .writeFiles(workload.getOptions().getOutputDirectory(), plotName);
+                return figures;
+            };
+        }
+    }
+
+    private static ObjectNode describeMove(Observations observations, Move move, Commit commit) {
+        Interval interval = observations.findPropagation(commit, commit.offices());
+        long horizonMicros = observations.getRecording().findHorizon(commit).createdMicros();
+        ObjectNode figures = Figures.createObject()
+                .put("listId", move.list().id())
+                .put("seconds", interval.toSeconds())
+                .put("horizonSeconds", Figures.toSeconds(horizonMicros - interval.startMicros()));
+        figures.set(
+                "gainers", describeStages(observations.findDeliveries(commit, move.gainers()), interval.startMicros()));
+        figures.set(
+                "losers", describeStages(observations.findDeliveries(commit, move.losers()), interval.startMicros()));
+        figures.set(
+                "uninvolvedLag",
+                observations
+                        .measureLag(interval, office -> !move.involvesOffice(office))
+                        .toJson());
+        figures.set("traffic", observations.describeTraffic(interval));
+        figures.set("usage", observations.describeUsage(interval));
+        observations
+                .streamFloors()
+                .filter(floor -> floor.listId() == move.list().id())
+                .collect(Collectors.groupingBy(MachineReport.Floor::variant))
+                .forEach((variant, floors) ->
+                        figures.withObjectProperty("floors").set(variant, describeFloor(floors, interval)));
+        return figures;
+    }
+
+    /** Describes when the deliveries began to arrive, how long they took from then, and when they were durable. */
+    static ObjectNode describeStages(List<DeliveryLog.Entry> deliveries, long originMicros) {
+        ObjectNode stages = Figures.createObject()
+                .put(
+                        "rowWriteCount",
+                        deliveries.stream()
+                                .mapToLong(DeliveryLog.Entry::rowCount)
+                                .sum())
+                .put(
+                        "wireByteCount",
+                        deliveries.stream()
+                                .mapToLong(DeliveryLog.Entry::byteCount)
+                                .sum());
+        stages.set("beginSeconds", summarizeMicros(deliveries, entry -> entry.beginMicros() - originMicros));
+        stages.set("applySeconds", summarizeMicros(deliveries, entry -> entry.commitMicros() - entry.beginMicros()));
+        return stages.set("durableSeconds", summarizeMicros(deliveries, entry -> entry.commitMicros() - originMicros));
+    }
+
+    private static ObjectNode summarizeMicros(
+            List<DeliveryLog.Entry> deliveries, ToLongFunction<DeliveryLog.Entry> micros) {
+        return Figures.summarizeValues(deliveries.stream().mapToLong(micros).mapToDouble(Figures::toSeconds));
+    }
+
+    /** Machines measure their floors independently, so the slowest one is the floor of all. */
+    private static ObjectNode describeFloor(List<MachineReport.Floor> floors, Interval move) {
+        double seconds =
+                floors.stream().mapToDouble(MachineReport.Floor::seconds).max().orElseThrow();
+        return Figures.createObject()
+                .put("seconds", seconds)
+                .put("ratio", Figures.roundValue(move.toSeconds() / seconds))
+                .put(
+                        "rowWriteCount",
+                        floors.stream()
+                                .mapToLong(MachineReport.Floor::rowWriteCount)
+                                .sum())
+                .set(
+                        "newProductsPerGainer",
+                        Figures.summarizeValues(floors.stream()
+                                .flatMap(floor -> floor.newProductCounts().stream())
+                                .mapToDouble(Integer::doubleValue)));
+    }
+}
