@@ -22,6 +22,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- -Werror stops at the first file with a warning. -Dwarnings.option=-g lists them all. -->
     <warnings.option>-Werror</warnings.option>
+    <!-- bin/slicerelay builds in a directory of its own, so it can run during another Maven build. -->
+    <output.directory>target</output.directory>
   </properties>
 
   <dependencyManagement>
@@ -60,6 +62,21 @@
         <groupId>io.netty</groupId>
         <artifactId>netty-handler</artifactId>
         <version>4.2.21.Final</version>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-codec-http</artifactId>
+        <version>4.2.21.Final</version>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-core</artifactId>
+        <version>1.4.3</version>
+      </dependency>
+      <dependency>
+        <groupId>io.prometheus</groupId>
+        <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+        <version>1.4.3</version>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>
@@ -161,6 +178,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

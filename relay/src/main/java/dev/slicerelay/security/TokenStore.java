@@ -37,11 +37,18 @@ public final class TokenStore {
 
     /** Creates a token for the row of {@code offices} with key {@code officeId}. Its other tokens stay valid. */
     public Token createToken(Table offices, String officeId) throws SQLException {
+        String canonicalId = resolveOfficeId(offices, officeId);
         try (Connection connection = source.getConnection()) {
-            String canonicalId = findOfficeId(connection, offices, officeId)
+            return insertTokens(connection, List.of(canonicalId)).getFirst();
+        }
+    }
+
+    /** Returns the text form of the key of {@code offices} that equals {@code officeId}. */
+    public String resolveOfficeId(Table offices, String officeId) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return findOfficeId(connection, offices, officeId)
                     .orElseThrow(() -> new ConfigurationException("office '" + officeId + "' is not in table "
                             + offices.getDisplayName() + "; insert its row first"));
-            return insertTokens(connection, List.of(canonicalId)).getFirst();
         }
     }
 

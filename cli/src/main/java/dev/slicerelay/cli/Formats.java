@@ -1,0 +1,57 @@
+package dev.slicerelay.cli;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Formats values for a terminal. */
+final class Formats {
+    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+
+    private Formats() {}
+
+    static String formatNumber(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+
+    /** Returns {@code count} and the singular or regular plural of {@code noun}. */
+    static String formatCount(long count, String noun) {
+        return formatNumber(count) + " " + noun + (count == 1 ? "" : "s");
+    }
+
+    static String formatBytes(long byteCount) {
+        int exponent = Math.clamp((63 - Long.numberOfLeadingZeros(byteCount)) / 10, 1, 4);
+        return String.format(
+                Locale.ROOT, "%.1f %ciB", byteCount / Math.pow(1024, exponent), "KMGT".charAt(exponent - 1));
+    }
+
+    static String formatMillis(long millis) {
+        Duration duration = Duration.ofMillis(millis);
+        if (duration.toDays() > 0) {
+            return duration.toDays() + " d " + duration.toHoursPart() + " h";
+        } else if (duration.toHours() > 0) {
+            return duration.toHours() + " h " + duration.toMinutesPart() + " min";
+        } else if (duration.toMinutes() > 0) {
+            return duration.toMinutes() + " min " + duration.toSecondsPart() + " s";
+        }
+        return millis < 1000 ? millis + " ms" : String.format(Locale.ROOT, "%.1f s", millis / 1000.0);
+    }
+
+    static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    static String formatList(List<String> values) {
+        return escapeControls(String.join(", ", values));
+    }
+
+    /** Keeps text from a database on one line, and prevents a terminal from interpreting it. */
+    static String escapeControls(String text) {
+        return CONTROL_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> "\\\\x"
+                        + HexFormat.of().toHexDigits((byte) match.group().charAt(0)));
+    }
+}

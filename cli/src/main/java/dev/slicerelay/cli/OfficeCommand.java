@@ -1,0 +1,71 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.office.Office;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "office",
+        description = {
+            "Run an office, which keeps a local database equal to its slice.",
+            "Creates missing tables, retries unreachable relays without end, and never connects to the source."
+        },
+        footer = {
+            "  slicerelay office --relays relay1:7400,relay2:7400 --token-file 7.token --database office.db",
+            "  slicerelay office --relays relay1:7400 --token-file 7.token --database postgresql://localhost/shop"
+        })
+final class OfficeCommand implements Callable<Integer> {
+    @Option(
+            names = "--relays",
+            required = true,
+            paramLabel = "HOST:PORT,...",
+            description = "The relays, in any order.")
+    private String relays;
+
+    @Option(
+            names = "--token-file",
+            required = true,
+            paramLabel = "FILE",
+            description = "The output of 'token create'. A rotation replaces the file.")
+    private Path tokenFile;
+
+    @Option(
+            names = "--database",
+            required = true,
+            paramLabel = "TARGET",
+            description = "A SQLite file or a PostgreSQL URL.")
+    private String database;
+
+    @Option(
+            names = "--spool-dir",
+            paramLabel = "DIR",
+            description =
+                    "Where large deliveries are stored until they are complete. Default: the SQLite file's directory, or the temporary directory.")
+    private @Nullable Path spoolDirectory;
+
+    @Option(
+            names = "--delivery-log",
+            paramLabel = "FILE",
+            description =
+                    "Append a line for each applied delivery: horizon, commit time, row count, byte count and start time.")
+    private @Nullable Path deliveryLog;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Office.Builder builder = Office.builder()
+                .relays(relays)
+                .tokenFile(tokenFile)
+                .database(database)
+                .spoolDirectory(spoolDirectory)
+                .deliveryLog(deliveryLog);
+        try (Office office = builder.start();
+                ShutdownHook _ = new ShutdownHook(office::close)) {
+            office.awaitTermination();
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,55 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.admin.Json;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A short command that connects to the source and prints a result, as text or as JSON. */
+abstract class SourceCommand implements Callable<Integer> {
+    @Mixin
+    private SourceOption sourceOption;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean json;
+
+    @Spec
+    private CommandSpec spec;
+
+    /** Returns the exit status. */
+    abstract int runCommand(Source source) throws SQLException, IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws SQLException, IOException, InterruptedException {
+        try (Source source = Source.open(sourceOption.getUrl())) {
+            int exitStatus = runCommand(source);
+            if (getOutput().checkError()) {
+                throw new IOException("cannot write the result to standard output");
+            }
+            return exitStatus;
+        }
+    }
+
+    final boolean isJson() {
+        return json;
+    }
+
+    final PrintWriter getOutput() {
+        return spec.commandLine().getOut();
+    }
+
+    final Progress startProgress(String activity) {
+        return new Progress(spec.commandLine().getErr(), activity);
+    }
+
+    /** Prints {@code value} if {@code --json} is set, and otherwise {@code text}. */
+    final void printResult(Object value, String text) {
+        getOutput().println(json ? Json.formatValue(value) : text.stripTrailing());
+    }
+}

@@ -1,0 +1,217 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "token",
+        description = "Create, list, rotate and revoke the credentials of offices.",
+        subcommands = {
+            TokenCommand.Create.class,
+            TokenCommand.ListTokens.class,
+            TokenCommand.Rotate.class,
+            TokenCommand.Revoke.class
+        },
+        footer = "  slicerelay token create --office 7 > 7.token")
+final class TokenCommand {
+    private TokenCommand() {}
+
+    static final class OfficeSelection {
+        @Option(
+                names = "--office",
+                required = true,
+                paramLabel = "ID",
+                description = "One office, by its key in the offices table.")
+        @Nullable
+        String officeId;
+
+        @Option(names = "--all", required = true, description = "Every office.")
+        boolean all;
+    }
+
+    @Command(
+            name = "create",
+            description = {
+                "Create an office's credential, which also pins the relays' certificate.",
+                "The office's earlier tokens stay valid."
+            },
+            footer = {
+                "  slicerelay token create --office 7 > 7.token",
+                "  slicerelay token create --all --output-dir tokens"
+            })
+    static final class Create extends SourceCommand {
+        private static final Pattern RESERVED_IN_FILE_NAME = Pattern.compile("[\\p{Cntrl}%/\\\\:*?\"<>|]");
+
+        @ArgGroup(multiplicity = "1")
+        private OfficeSelection selection;
+
+        @Option(
+                names = "--output-dir",
+                paramLabel = "DIR",
+                description = "Write ID.token files that only their owner can read. Required with --all.")
+        private @Nullable Path outputDirectory;
+
+        private record PrintedToken(String office, String token) {}
+
+        private record WrittenToken(String office, String file) {}
+
+        @Override
+        int runCommand(Source source) throws SQLException, IOException {
+            if (selection.all && outputDirectory == null) {
+                throw new ConfigurationException("--all writes one file for each office; add --output-dir DIR");
+            }
+            Definition definition = Installation.readDefinition(source);
+            Table offices = definition.schema().getTable(definition.officesTable());
+            if (outputDirectory != null && !Files.isWritable(Files.createDirectories(outputDirectory))) {
+                throw new AccessDeniedException(outputDirectory.toString());
+            }
+            TokenStore store = new TokenStore(source);
+            List<Token> tokens = selection.officeId == null
+                    ? store.createAllTokens(offices)
+                    : List.of(store.createToken(offices, selection.officeId));
+            if (outputDirectory == null) {
+                Token token = tokens.getFirst();
+                printResult(new PrintedToken(token.officeId(), token.formatLine()), token.formatLine());
+            } else {
+                printResult(
+                        writeTokens(tokens, outputDirectory),
+                        "Wrote " + Formats.formatCount(tokens.size(), "token") + " to " + outputDirectory);
+            }
+            return ExitCode.OK;
+        }
+
+        private List<WrittenToken> writeTokens(List<Token> tokens, Path directory) throws IOException {
+            List<WrittenToken> written = new ArrayList<>();
+            try (Progress progress = startProgress("Writing tokens")) {
+                for (Token token : tokens) {
+                    String name = RESERVED_IN_FILE_NAME
+                            .matcher(token.officeId())
+                            .replaceAll(match -> "%"
+                                    + HexFormat.of().withUpperCase().toHexDigits((byte)
+                                            match.group().charAt(0)));
+                    Path file = directory.resolve(name + ".token");
+                    token.writeFile(file);
+                    written.add(new WrittenToken(token.officeId(), file.toString()));
+                    progress.setActivity("Wrote " + written.size() + " of " + tokens.size() + " tokens");
+                }
+            }
+            return written;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "List the valid tokens, without their secrets.",
+            footer = "  slicerelay token list")
+    static final class ListTokens extends SourceCommand {
+        private record ListedToken(long id, String office, String createdAt, boolean rotationPending) {}
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            Installation.requireInstalled(source);
+            List<ListedToken> tokens = new TokenStore(source)
+                    .listTokens().stream()
+                            .map(token -> new ListedToken(
+                                    token.id(),
+                                    token.officeId(),
+                                    token.createdAt()
+                                            .truncatedTo(ChronoUnit.SECONDS)
+                                            .toString(),
+                                    token.rotationPending()))
+                            .toList();
+            TextTable table = new TextTable("ID", "OFFICE", "CREATED", "ROTATION");
+            tokens.forEach(token -> table.addRow(
+                    Long.toString(token.id()),
+                    token.office(),
+                    token.createdAt(),
+                    token.rotationPending() ? "pending" : ""));
+            printResult(tokens, tokens.isEmpty() ? "There are no tokens." : table.toString());
+            return ExitCode.OK;
+        }
+    }
+
+    @Command(
+            name = "rotate",
+            description = {
+                "Replace token secrets over the offices' connections.",
+                "Each office rewrites its token file. Its old secret is valid until then."
+            },
+            footer = "  slicerelay token rotate --all")
+    static final class Rotate extends SourceCommand {
+        @ArgGroup(multiplicity = "1")
+        private OfficeSelection selection;
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            Installation.requireInstalled(source);
+            TokenStore store = new TokenStore(source);
+            int tokenCount = selection.officeId == null
+                    ? store.rotateAllTokens()
+                    : store.rotateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            printResult(
+                    Map.of("tokenCount", tokenCount),
+                    "Started the rotation of " + Formats.formatCount(tokenCount, "token")
+                            + "; 'slicerelay token list' shows which are pending.");
+            return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            description = {"Revoke tokens and end their connections.", "The office keeps the rows that it holds."},
+            footer = {"  slicerelay token revoke --office 7", "  slicerelay token revoke --id 12"})
+    static final class Revoke extends SourceCommand {
+        @ArgGroup(multiplicity = "1")
+        private TokenSelection selection;
+
+        static final class TokenSelection {
+            @Option(names = "--office", required = true, paramLabel = "ID", description = "Every token of this office.")
+            @Nullable
+            String officeId;
+
+            @Option(
+                    names = "--id",
+                    required = true,
+                    paramLabel = "NUMBER",
+                    description = "One token, by its id in 'token list'.")
+            long tokenId;
+        }
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            Installation.requireInstalled(source);
+            TokenStore store = new TokenStore(source);
+            int tokenCount = selection.officeId == null
+                    ? store.revokeToken(selection.tokenId)
+                    : store.revokeOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            printResult(
+                    Map.of("tokenCount", tokenCount),
+                    tokenCount > 0
+                            ? "Revoked " + Formats.formatCount(tokenCount, "token") + "."
+                            : "No token matches; 'slicerelay token list' shows the valid ones.");
+            return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+}

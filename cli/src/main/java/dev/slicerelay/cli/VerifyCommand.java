@@ -1,0 +1,134 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.KeyText;
+import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.admin.OfficeStatus;
+import dev.slicerelay.admin.RelayCommands;
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "verify",
+        description = {
+            "Compare what offices really hold with their slices at the source.",
+            "Exits with 1 if a difference remains or an office could not be compared."
+        },
+        footer = {"  slicerelay verify", "  slicerelay verify --office 7 --repair"})
+final class VerifyCommand extends SourceCommand {
+    /** Each comparison evaluates a slice at the source, so this limits the load on it. */
+    private static final int CONCURRENT_OFFICE_COUNT = 4;
+
+    @Option(
+            names = "--office",
+            paramLabel = "ID",
+            description = "An office to verify. Repeatable. Default: all connected offices.")
+    private List<String> officeIds = new ArrayList<>();
+
+    @Option(names = "--repair", description = "Correct the rows that differ.")
+    private boolean repair;
+
+    private enum Verdict {
+        EXACT,
+        REPAIRED,
+        DIFFERENT,
+        FAILED
+    }
+
+    private record RowDifference(String table, String key, RelayOperations.DifferenceKind kind, boolean inRelay) {}
+
+    private record OfficeResult(
+            String office,
+            Verdict result,
+            long rowCount,
+            long differenceCount,
+            List<RowDifference> differences,
+            String error) {}
+
+    private record Result(boolean exact, List<OfficeResult> offices, List<String> skipped) {}
+
+    @Override
+    int runCommand(Source source) throws SQLException {
+        FleetStatus fleet = FleetStatus.read(source);
+        RelayCommands relays = new RelayCommands(source, fleet);
+        List<String> selectedIds =
+                officeIds.isEmpty() ? listOffices(fleet, true) : OfficeIds.resolveIds(source, officeIds);
+        List<OfficeResult> results = new ArrayList<>();
+        try (Progress progress = startProgress("Verifying " + Formats.formatCount(selectedIds.size(), "office"))) {
+            selectedIds.stream()
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_OFFICE_COUNT, id -> verifyOffice(relays, id)))
+                    .forEachOrdered(result -> {
+                        results.add(result);
+                        progress.setActivity("Verified " + results.size() + " of " + selectedIds.size() + " offices");
+                    });
+        }
+        boolean exact = !results.isEmpty()
+                && results.stream()
+                        .allMatch(office -> office.result() == Verdict.EXACT || office.result() == Verdict.REPAIRED);
+        List<String> skipped = officeIds.isEmpty() ? listOffices(fleet, false) : List.of();
+        printResult(
+                new Result(exact, results, skipped),
+                (results.isEmpty()
+                                ? "No office is connected.\n"
+                                : results.stream()
+                                        .map(VerifyCommand::formatResult)
+                                        .collect(Collectors.joining()))
+                        + (skipped.isEmpty() ? "" : "Skipped, because not connected: " + Formats.formatList(skipped)));
+        return exact ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private static List<String> listOffices(FleetStatus fleet, boolean connected) {
+        return fleet.offices().stream()
+                .filter(office -> office.connected() == connected && office.state() != OfficeStatus.State.REVOKED)
+                .map(OfficeStatus::office)
+                .toList();
+    }
+
+    private OfficeResult verifyOffice(RelayCommands relays, String officeId) {
+        try {
+            RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);
+            Verdict verdictIfDifferent = verification.repaired() ? Verdict.REPAIRED : Verdict.DIFFERENT;
+            return new OfficeResult(
+                    officeId,
+                    verification.differenceCount() == 0 ? Verdict.EXACT : verdictIfDifferent,
+                    verification.rowCount(),
+                    verification.differenceCount(),
+                    verification.differences().stream()
+                            .map(row -> new RowDifference(
+                                    row.table(), KeyText.formatKey(row.key()), row.kind(), row.inRelay()))
+                            .toList(),
+                    "");
+        } catch (IOException e) {
+            return new OfficeResult(officeId, Verdict.FAILED, 0, 0, List.of(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static String formatResult(OfficeResult office) {
+        String summary = switch (office.result()) {
+            case EXACT -> "exact, " + Formats.formatCount(office.rowCount(), "row");
+            case REPAIRED -> "repaired " + Formats.formatCount(office.differenceCount(), "difference");
+            case DIFFERENT ->
+                Formats.formatCount(office.differenceCount(), "difference")
+                        + (office.differences().stream().anyMatch(RowDifference::inRelay)
+                                ? "; its relay is rebuilding, so verify again when it is ready"
+                                : "; to correct the office, add --repair");
+            case FAILED -> "not verified: " + office.error();
+        };
+        TextTable table = new TextTable("TABLE", "KEY", "DIFFERENCE", "AT");
+        office.differences()
+                .forEach(row -> table.addRow(row.table(), row.key(), row.kind(), row.inRelay() ? "relay" : "office"));
+        long omittedCount = office.differenceCount() - office.differences().size();
+        return Formats.escapeControls("Office " + office.office() + ": " + summary) + "\n"
+                + table.toString().indent(2)
+                + (omittedCount > 0 ? "  ... and " + Formats.formatNumber(omittedCount) + " more\n" : "");
+    }
+}

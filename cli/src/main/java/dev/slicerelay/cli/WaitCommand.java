@@ -1,0 +1,68 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.admin.OfficeWaiter;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "wait",
+        description = {
+            "Wait until offices have applied everything committed before the call.",
+            "Exits with 1 after the timeout, or if no office is connected."
+        },
+        footer = {"  slicerelay wait", "  slicerelay wait --office 7 --office 8 --timeout 5m"})
+final class WaitCommand extends SourceCommand {
+    @Option(
+            names = "--office",
+            paramLabel = "ID",
+            description = "An office to wait for, connected or not. Repeatable. Default: all connected offices.")
+    private List<String> officeIds = new ArrayList<>();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "60s",
+            description = "The longest time to wait. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+
+    @Override
+    int runCommand(Source source) throws SQLException, InterruptedException {
+        OfficeWaiter.Outcome outcome;
+        try (Progress progress = startProgress("Creating a horizon")) {
+            outcome = OfficeWaiter.waitForOffices(
+                    source,
+                    OfficeIds.resolveIds(source, officeIds),
+                    timeout,
+                    partial -> progress.setActivity(
+                            "Waiting for offices: " + partial.applied().size() + " current, "
+                                    + partial.pending().size() + " pending"));
+        }
+        printResult(
+                outcome,
+                describeOutcome(outcome)
+                        + (outcome.skipped().isEmpty()
+                                ? ""
+                                : "\nSkipped, because not connected: " + Formats.formatList(outcome.skipped())));
+        return outcome.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private String describeOutcome(OfficeWaiter.Outcome outcome) {
+        if (outcome.complete()) {
+            return Formats.formatCount(outcome.applied().size(), "office") + " applied horizon " + outcome.horizon()
+                    + ".";
+        }
+        return (outcome.pending().isEmpty()
+                        ? "No office is connected."
+                        : "Timed out after " + Formats.formatMillis(timeout.toMillis())
+                                + ". Offices that have not applied horizon " + outcome.horizon() + ": "
+                                + Formats.formatList(outcome.pending()))
+                + "\nRun 'slicerelay status' for the cause.";
+    }
+}

@@ -1,0 +1,56 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.transport.AdminHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the JSON requests of {@link RelayCommands} from a relay's {@link RelayOperations}. */
+public final class CommandHandler implements AdminHandler {
+    private static final int KEYS_PER_PART = 256;
+
+    private final RelayOperations operations;
+
+    public CommandHandler(RelayOperations operations) {
+        this.operations = operations;
+    }
+
+    @Override
+    public void handleRequest(String json, Consumer<String> parts) {
+        Object lastPart = switch (Json.parseValue(json, CommandRequest.class)) {
+            case CommandRequest.Retry request -> retryParked(request.officeId());
+            case CommandRequest.CountRows request ->
+                operations.countLedgerRows(request.officeId(), request.position()).entrySet().stream()
+                        .map(entry -> new CommandRequest.TableCount(entry.getKey(), entry.getValue()))
+                        .toList();
+            case CommandRequest.ListKeys request -> sendKeys(request, parts);
+            case CommandRequest.Explain request ->
+                operations.explainRow(request.officeId(), request.table(), request.key());
+            case CommandRequest.Verify request -> operations.verifyOffice(request.officeId(), request.repair());
+        };
+        parts.accept(Json.formatValue(lastPart));
+    }
+
+    private List<String> retryParked(@Nullable String officeId) {
+        Stream<String> officeIds = officeId == null
+                ? operations.listSessions().stream().map(SessionStatus::officeId)
+                : Stream.of(officeId);
+        return officeIds.filter(operations::retryParked).toList();
+    }
+
+    /** Sends the full parts, and returns the remaining keys. */
+    private List<List<String>> sendKeys(CommandRequest.ListKeys request, Consumer<String> parts) {
+        List<List<String>> keys = new ArrayList<>();
+        operations.listLedgerKeys(request.officeId(), request.position(), request.table(), key -> {
+            keys.add(key);
+            if (keys.size() == KEYS_PER_PART) {
+                parts.accept(Json.formatValue(keys));
+                keys.clear();
+            }
+        });
+        return keys;
+    }
+}

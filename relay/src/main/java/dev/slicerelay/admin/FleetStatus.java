@@ -1,0 +1,96 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.capture.SourceStatus;
+import dev.slicerelay.source.Source;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a whole installation, read from the source alone.
+ *
+ * @param problems what stops deliveries, each with its fix
+ * @param offices every office that has a token or has connected, worst first
+ */
+public record FleetStatus(Capture source, List<String> problems, List<RelayStatus> relays, List<OfficeStatus> offices) {
+    /** The components are those of {@link SourceStatus}. */
+    public record Capture(
+            long horizon,
+            long journalBytes,
+            long journalAgeMillis,
+            boolean pendingChanges,
+            boolean blocked,
+            @Nullable OldestTransaction oldestTransaction) {}
+
+    /** The oldest open writing transaction. A prepared one has the {@code pid} 0. */
+    public record OldestTransaction(int pid, long ageMillis) {}
+
+    public static FleetStatus read(Source source) throws SQLException {
+        SourceStatus status = SourceStatus.read(source);
+        List<PublishedState.RelayRow> relayRows;
+        List<PublishedState.OfficeRow> officeRows;
+        try (Connection connection = source.getConnection()) {
+            relayRows = PublishedState.readRelays(connection);
+            officeRows = PublishedState.readOffices(connection);
+        }
+        List<RelayStatus> relays = relayRows.stream()
+                .map(relay -> RelayStatus.of(
+                        relay,
+                        officeRows.stream()
+                                .filter(office ->
+                                        office.connected() && relay.address().equals(office.relay()))
+                                .count()))
+                .toList();
+        Map<String, Long> relayLags =
+                relays.stream().collect(Collectors.toMap(RelayStatus::address, RelayStatus::lagMillis));
+        List<OfficeStatus> offices = officeRows.stream()
+                .map(row -> OfficeStatus.of(row, status, relayLags.getOrDefault(row.relay(), 0L)))
+                .sorted(OfficeStatus.WORST_FIRST)
+                .toList();
+        SourceStatus.OpenTransaction oldest = status.oldestTransaction();
+        Capture capture = new Capture(
+                status.latestHorizon().horizon(),
+                status.journalBytes(),
+                status.journalAge().toMillis(),
+                status.pendingChanges(),
+                status.blockedReason() != null,
+                oldest == null
+                        ? null
+                        : new OldestTransaction(oldest.pid(), oldest.age().toMillis()));
+        return new FleetStatus(capture, listProblems(status, relays, offices), relays, offices);
+    }
+
+    public Optional<OfficeStatus> findOffice(String officeId) {
+        return offices.stream()
+                .filter(office -> office.office().equals(officeId))
+                .findFirst();
+    }
+
+    private static List<String> listProblems(
+            SourceStatus status, List<RelayStatus> relays, List<OfficeStatus> offices) {
+        List<String> problems = new ArrayList<>();
+        if (status.blockedReason() != null) {
+            problems.add("Delivery is paused: " + status.blockedReason());
+        }
+        if (relays.stream().noneMatch(relay -> relay.state() == RelayStatus.State.READY)) {
+            problems.add(
+                    relays.stream().anyMatch(relay -> relay.state() == RelayStatus.State.NOT_READY)
+                            ? "No relay is ready, so offices receive nothing. Each relay's detail gives the cause."
+                            : "No relay is running, so offices receive nothing and the journal grows. Start one with: slicerelay relay");
+        }
+        long foreignCount = offices.stream()
+                .filter(office -> office.state() == OfficeStatus.State.FOREIGN_HISTORY)
+                .count();
+        if (foreignCount > 0) {
+            problems.add(
+                    "The source was restored and lacks changes that " + foreignCount
+                            + " of the offices have applied. To make them equal to the source, run: slicerelay accept-history --source URL");
+        }
+        return problems;
+    }
+}

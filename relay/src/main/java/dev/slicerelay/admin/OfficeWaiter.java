@@ -1,0 +1,115 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.capture.History;
+import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Waits until offices have applied everything that committed before the call. It connects only to the source. */
+public final class OfficeWaiter {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** An office that has just started, or whose relay has just failed, needs this long to appear as connected. */
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** An exception list follows its acknowledgement, and callers expect {@code parked list} to be current. */
+    private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Source source;
+    private final Position target;
+    private final boolean allConnected;
+    private final Set<String> awaitedIds;
+    private boolean exceptionListsCurrent;
+
+    /**
+     * The progress of a wait.
+     *
+     * @param pending the awaited offices that have not applied {@code horizon}
+     * @param skipped the offices that are not awaited because they are not connected
+     */
+    public record Outcome(
+            boolean complete, long horizon, List<String> applied, List<String> pending, List<String> skipped) {}
+
+    private OfficeWaiter(Source source, Position target, List<String> officeIds) {
+        this.source = source;
+        this.target = target;
+        allConnected = officeIds.isEmpty();
+        awaitedIds = new LinkedHashSet<>(officeIds);
+    }
+
+    /** Waits for {@code officeIds} or, if it is empty, for each office that is connected at any time during the wait. */
+    public static Outcome waitForOffices(
+            Source source, List<String> officeIds, Duration timeout, Consumer<Outcome> progress)
+            throws SQLException, InterruptedException {
+        long startNanos = System.nanoTime();
+        OfficeWaiter waiter = new OfficeWaiter(source, Horizons.appendHorizon(source), officeIds);
+        waiter.announceTarget();
+        Duration lastIncomplete = Duration.ZERO;
+        while (true) {
+            Outcome outcome = waiter.readOutcome();
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            boolean finished;
+            if (outcome.complete()) {
+                finished = waiter.exceptionListsCurrent
+                        || elapsed.minus(lastIncomplete).compareTo(EXCEPTION_LIST_TIMEOUT) > 0;
+            } else {
+                lastIncomplete = elapsed;
+                finished = outcome.pending().isEmpty() && elapsed.compareTo(CONNECTION_TIMEOUT) > 0;
+            }
+            if (finished || elapsed.compareTo(timeout) >= 0) {
+                return outcome;
+            }
+            progress.accept(outcome);
+            Thread.sleep(POLL_INTERVAL.plusMillis(waiter.awaitedIds.size() / 4));
+        }
+    }
+
+    private void announceTarget() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            Sql.executeUpdate(
+                    connection,
+                    "INSERT INTO slicerelay.awaited_horizon (number) VALUES (?)"
+                            + " ON CONFLICT (singleton) DO UPDATE SET number = excluded.number",
+                    target.horizon());
+        }
+    }
+
+    private Outcome readOutcome() throws SQLException {
+        List<PublishedState.OfficeRow> offices;
+        try (Connection connection = source.getConnection()) {
+            offices = PublishedState.readOffices(connection);
+        }
+        History history = Installation.readHistory(source);
+        Set<String> applied = new LinkedHashSet<>();
+        List<String> skipped = new ArrayList<>();
+        exceptionListsCurrent = true;
+        for (PublishedState.OfficeRow office : offices) {
+            if (allConnected && office.connected()) {
+                awaitedIds.add(office.id());
+            }
+            SessionReport report = office.report();
+            if (!awaitedIds.contains(office.id())) {
+                if (allConnected && office.hasToken()) {
+                    skipped.add(office.id());
+                }
+            } else if (report.current().horizon() >= target.horizon() && history.containsPosition(report.current())) {
+                applied.add(office.id());
+                exceptionListsCurrent &= !office.connected() || report.listedCount() == report.countExceptions();
+            }
+        }
+        List<String> pending =
+                awaitedIds.stream().filter(id -> !applied.contains(id)).toList();
+        return new Outcome(
+                pending.isEmpty() && !applied.isEmpty(), target.horizon(), List.copyOf(applied), pending, skipped);
+    }
+}

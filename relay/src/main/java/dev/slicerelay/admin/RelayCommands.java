@@ -1,0 +1,124 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.security.SecurityStore;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.transport.AdminClient;
+import java.io.IOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request to a relay that can answer it, at the address that the relay has published. Thread-safe. */
+public final class RelayCommands {
+    private final AdminClient client;
+    private final FleetStatus fleet;
+
+    public RelayCommands(Source source, FleetStatus fleet) throws SQLException {
+        client = new AdminClient(new SecurityStore(source).readSettings());
+        this.fleet = fleet;
+    }
+
+    /** Asks {@code officeId}, or every connected office if it is null, to retry. Returns the ids of those asked. */
+    public List<String> retryParked(@Nullable String officeId) throws IOException {
+        List<String> officeIds = new ArrayList<>();
+        for (String relay : officeId == null ? listReadyRelays() : List.of(getConnectedRelay(officeId))) {
+            officeIds.addAll(List.of(requestValue(List.of(relay), new CommandRequest.Retry(officeId), String[].class)));
+        }
+        return officeIds;
+    }
+
+    public RelayOperations.RowExplanation explainRow(String officeId, String table, List<String> key)
+            throws IOException {
+        return requestValue(
+                listReadyRelays(),
+                new CommandRequest.Explain(officeId, table, key),
+                RelayOperations.RowExplanation.class);
+    }
+
+    public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {
+        return requestValue(
+                List.of(getConnectedRelay(officeId)),
+                new CommandRequest.Verify(officeId, repair),
+                RelayOperations.Verification.class);
+    }
+
+    /** See {@link RelayOperations#countLedgerRows}. */
+    public Map<String, Long> countLedgerRows(String officeId, Position position) throws IOException {
+        Map<String, Long> counts = new LinkedHashMap<>();
+        for (CommandRequest.TableCount count : requestValue(
+                listReadyRelays(),
+                new CommandRequest.CountRows(officeId, position),
+                CommandRequest.TableCount[].class)) {
+            counts.put(count.table(), count.rowCount());
+        }
+        return counts;
+    }
+
+    /** See {@link RelayOperations#listLedgerKeys}. */
+    public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer)
+            throws IOException {
+        sendRequest(
+                listReadyRelays(),
+                new CommandRequest.ListKeys(officeId, position, table),
+                part -> Stream.of(Json.parseValue(part, String[][].class))
+                        .map(List::of)
+                        .forEach(consumer));
+    }
+
+    private List<String> listReadyRelays() throws IOException {
+        List<String> relays = fleet.relays().stream()
+                .filter(relay -> relay.state() == RelayStatus.State.READY)
+                .map(RelayStatus::address)
+                .toList();
+        if (relays.isEmpty()) {
+            throw new IOException("this command needs a ready relay, and there is none; 'slicerelay status' shows why");
+        }
+        return relays;
+    }
+
+    private String getConnectedRelay(String officeId) throws IOException {
+        return fleet.findOffice(officeId)
+                .filter(OfficeStatus::connected)
+                .map(OfficeStatus::relay)
+                .orElseThrow(() -> new IOException(
+                        "office " + officeId + " is not connected to a relay; 'slicerelay status' shows its state"));
+    }
+
+    private <T> T requestValue(List<String> relays, CommandRequest request, Class<T> type) throws IOException {
+        StringBuilder answer = new StringBuilder();
+        sendRequest(relays, request, answer::append);
+        return Json.parseValue(answer.toString(), type);
+    }
+
+    /** Tries {@code relays} in order until one starts to answer. */
+    private void sendRequest(List<String> relays, CommandRequest request, Consumer<String> parts) throws IOException {
+        StringJoiner failures = new StringJoiner("; ");
+        AtomicBoolean answered = new AtomicBoolean();
+        for (int index = 0; index < relays.size() && !answered.get(); index++) {
+            String relay = relays.get(index);
+            try {
+                client.sendRequest(
+                        Endpoint.parse(relay), Json.formatValue(request), parts.andThen(_ -> answered.set(true)));
+                return;
+            } catch (SocketException | SocketTimeoutException | UnknownHostException e) {
+                failures.add("cannot reach relay " + relay + " (" + e.getMessage()
+                        + "); if that address is wrong, start the relay with --advertise");
+            } catch (IOException e) {
+                failures.add("relay " + relay + ": " + e.getMessage());
+            }
+        }
+        throw new IOException(failures.toString());
+    }
+}

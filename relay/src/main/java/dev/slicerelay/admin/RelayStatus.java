@@ -1,0 +1,56 @@
+package dev.slicerelay.admin;
+
+/**
+ * One relay as operators see it.
+ *
+ * @param detail why the relay is not ready, or empty
+ * @param lagMillis the age of the oldest horizon that the relay has not applied
+ */
+public record RelayStatus(
+        String address,
+        State state,
+        String detail,
+        long horizon,
+        long lagMillis,
+        long officeCount,
+        long rowCount,
+        long memoryBytes,
+        long changesPerSecond,
+        long deliveredRowsPerSecond) {
+    /** {@code DOWN} is a relay that was killed, is paused or cannot reach the source. */
+    public enum State {
+        READY,
+        NOT_READY,
+        DOWN,
+        STOPPED
+    }
+
+    static RelayStatus of(PublishedState.RelayRow row, long officeCount) {
+        RelayReport report = row.report();
+        RelayOperations.RelayState state = report.state();
+        if (!row.up()) {
+            return new RelayStatus(
+                    row.address(),
+                    row.stopped() ? State.STOPPED : State.DOWN,
+                    "",
+                    state.position().horizon(),
+                    0,
+                    0,
+                    state.rowCount(),
+                    0,
+                    0,
+                    0);
+        }
+        return new RelayStatus(
+                row.address(),
+                state.ready() ? State.READY : State.NOT_READY,
+                state.detail(),
+                state.position().horizon(),
+                report.lagMillis(),
+                officeCount,
+                state.rowCount(),
+                state.memoryBytes(),
+                report.changesPerSecond(),
+                report.deliveredRowsPerSecond());
+    }
+}

@@ -1,0 +1,70 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.OfficeReport;
+
+/**
+ * What a relay publishes about one office. The components are those of {@link SessionStatus} and its report.
+ *
+ * @param silenceMillis 0 while heartbeats arrive normally, so that the report of an idle office is constant
+ * @param listedCount the length of the last exception list that the relay stored, or -1
+ */
+record SessionReport(
+        SessionStatus.Phase phase,
+        Position applied,
+        Position current,
+        long lagMillis,
+        long silenceMillis,
+        long rowCount,
+        long parkedCount,
+        long heldCount,
+        long retainedCount,
+        long listedCount,
+        long sentRowCount,
+        long expectedRowCount,
+        long repairedRowCount,
+        String error) {
+    static final SessionReport NONE = new SessionReport(
+            SessionStatus.Phase.CONNECTING, Position.NONE, Position.NONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, "");
+
+    private static final long MIN_SILENCE_MILLIS = 5_000;
+    private static final int MAX_ERROR_LENGTH = 2_000;
+
+    static SessionReport of(SessionStatus status, long listedCount) {
+        OfficeReport report = status.report();
+        return new SessionReport(
+                status.phase(),
+                report.position(),
+                status.current(),
+                status.lagMillis(),
+                status.silenceMillis() < MIN_SILENCE_MILLIS ? 0 : status.silenceMillis(),
+                report.rowCount(),
+                report.parkedCount(),
+                report.heldCount(),
+                report.retainedCount(),
+                listedCount,
+                status.sentRowCount(),
+                status.expectedRowCount(),
+                status.repairedRowCount(),
+                report.error().substring(0, Math.min(report.error().length(), MAX_ERROR_LENGTH)));
+    }
+
+    /** Returns the newest position that describes the office's rows. */
+    Position resolvePosition() {
+        return current.equals(Position.NONE) ? applied : current;
+    }
+
+    long countExceptions() {
+        return parkedCount + heldCount + retainedCount;
+    }
+
+    /** Returns whether the two reports differ in more than routine progress. */
+    boolean differsInState(SessionReport other) {
+        return phase != other.phase
+                || (silenceMillis == 0) != (other.silenceMillis == 0)
+                || countExceptions() != other.countExceptions()
+                || listedCount != other.listedCount
+                || !error.equals(other.error);
+    }
+}

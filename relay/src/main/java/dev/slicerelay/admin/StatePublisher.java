@@ -1,0 +1,198 @@
+package dev.slicerelay.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.delivery.SessionObserver;
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes the state of one relay and its offices to the source, where {@link FleetStatus} reads it. One thread writes
+ * in batches and in autocommit mode, so a paused relay holds no lock. An idle relay updates one row every 30 seconds.
+ */
+public final class StatePublisher implements SessionObserver, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
+    private static final String POLL_SOURCE = Sql.loadResource(StatePublisher.class, "poll-source.sql");
+    private static final String STORE_RELAY = Sql.loadResource(StatePublisher.class, "store-relay.sql");
+    private static final long POLL_INTERVAL_MILLIS = 200;
+    private static final long MIN_POLL_INTERVAL_MILLIS = 10;
+    private static final long RETRY_INTERVAL_MILLIS = 1_000;
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+    private static final int NETWORK_TIMEOUT_MILLIS = 10_000;
+
+    private final Source source;
+    private final String relay;
+    private final ExceptionQueue exceptions;
+    private final DeliveryStatistics statistics = new DeliveryStatistics();
+    private final Map<String, ClosedSession> closedSessions = new ConcurrentHashMap<>();
+    private final Semaphore wakeup = new Semaphore(0);
+    private volatile boolean closed;
+    private volatile @Nullable Thread thread;
+
+    // Owned by the publisher's thread.
+    private final SessionTable sessions;
+    private @Nullable StoredRelay storedRelay;
+
+    private record ClosedSession(SessionStatus status, long nanos) {}
+
+    private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
+
+    private record SourcePoll(long clockOffsetMicros, long awaitedHorizon, long relayLagMillis) {}
+
+    /** Creates the publisher of the relay that commands reach at {@code advertised}. */
+    public StatePublisher(Source source, Endpoint advertised) {
+        this.source = source;
+        relay = advertised.toString();
+        exceptions = new ExceptionQueue(relay);
+        sessions = new SessionTable(relay);
+    }
+
+    /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
+    public static String getInstallScript() {
+        return Sql.loadResource(StatePublisher.class, "install.sql");
+    }
+
+    public void start(RelayOperations operations) {
+        thread = Thread.ofPlatform().name("state-publisher").daemon().start(() -> runPublisher(operations));
+    }
+
+    public DeliveryStatistics getStatistics() {
+        return statistics;
+    }
+
+    @Override
+    public CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page) {
+        CompletableFuture<Void> stored = exceptions.addPage(officeId, page);
+        wakeup.release();
+        return stored;
+    }
+
+    @Override
+    public void onDelivered(long rowCount, long byteCount, long lagMillis) {
+        statistics.recordDelivery(rowCount, byteCount, lagMillis);
+    }
+
+    @Override
+    public void onSessionClosed(SessionStatus status) {
+        closedSessions.put(status.officeId(), new ClosedSession(status, System.nanoTime()));
+    }
+
+    /** Publishes that the relay has stopped, if the source answers promptly. */
+    @Override
+    public void close() {
+        closed = true;
+        wakeup.release();
+        Thread started = thread;
+        try {
+            if (started != null && !started.join(CLOSE_TIMEOUT)) {
+                started.interrupt();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void runPublisher(RelayOperations operations) {
+        try {
+            while (!closed) {
+                publishUntilFailure(operations);
+                Thread.sleep(closed ? 0 : RETRY_INTERVAL_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            LOG.debug("Stopped before the final state was published");
+        }
+    }
+
+    private void publishUntilFailure(RelayOperations operations) throws InterruptedException {
+        try (Connection connection = source.openConnection()) {
+            connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
+            Sql.executeUpdate(connection, Sql.loadResource(StatePublisher.class, "prune-state.sql"));
+            Sql.executeUpdate(connection, Sql.loadResource(StatePublisher.class, "close-sessions.sql"), relay);
+            sessions.markAllUnstored();
+            while (!closed) {
+                publishChanges(connection, operations, true);
+                Thread.sleep(MIN_POLL_INTERVAL_MILLIS);
+                boolean _ = wakeup.tryAcquire(exceptions.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS);
+                wakeup.drainPermits();
+            }
+            publishChanges(connection, operations, false);
+        } catch (SQLException | RuntimeException e) {
+            if (storedRelay != null || e instanceof RuntimeException) {
+                LOG.warn("Cannot publish the relay's state, will retry: {}", e.getMessage());
+            }
+            storedRelay = null;
+        }
+    }
+
+    private void publishChanges(Connection connection, RelayOperations operations, boolean running)
+            throws SQLException {
+        RelayOperations.RelayState state = operations.getState();
+        SourcePoll poll = Sql.queryRows(
+                        connection,
+                        POLL_SOURCE,
+                        row -> new SourcePoll(
+                                row.getLong(1) - System.nanoTime() / 1000, row.getLong(2), row.getLong(3)),
+                        state.position().horizon())
+                .getFirst();
+        exceptions.storeBatch(connection);
+        for (String officeId : List.copyOf(closedSessions.keySet())) {
+            ClosedSession session = requireNonNull(closedSessions.remove(officeId));
+            updateSession(session.status(), false, session.nanos());
+        }
+        long nanos = System.nanoTime();
+        operations.listSessions().forEach(status -> updateSession(status, running, nanos));
+        sessions.closeOtherSessions(nanos);
+        storeRelayIfDue(connection, state, poll, running);
+        sessions.storeDueSessions(connection, poll.awaitedHorizon(), poll.clockOffsetMicros());
+    }
+
+    private void updateSession(SessionStatus status, boolean connected, long nanos) {
+        sessions.updateSession(
+                status.officeId(),
+                SessionReport.of(status, exceptions.getStoredCount(status.officeId())),
+                connected,
+                nanos);
+    }
+
+    private void storeRelayIfDue(
+            Connection connection, RelayOperations.RelayState state, SourcePoll poll, boolean running)
+            throws SQLException {
+        long nanos = System.nanoTime();
+        long deliveredRowCount = statistics.getRowCount();
+        RelayReport report = new RelayReport(state, poll.relayLagMillis(), 0, 0);
+        if (storedRelay != null && running) {
+            RelayOperations.RelayState storedState = storedRelay.report().state();
+            long elapsedNanos = nanos - storedRelay.nanos();
+            report = new RelayReport(
+                    state,
+                    poll.relayLagMillis(),
+                    Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
+                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos));
+            boolean reachedHorizon = storedState.position().horizon() < poll.awaitedHorizon()
+                    && poll.awaitedHorizon() <= state.position().horizon();
+            long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;
+            if (state.ready() == storedState.ready() && !reachedHorizon && elapsedNanos < intervalNanos) {
+                return;
+            }
+        }
+        Sql.executeUpdate(connection, STORE_RELAY, relay, Json.formatValue(report), running);
+        storedRelay = new StoredRelay(report, deliveredRowCount, nanos);
+    }
+}

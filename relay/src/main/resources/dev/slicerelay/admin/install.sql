@@ -1,0 +1,36 @@
+-- A relay writes only the rows with its own address, so a stale relay cannot overwrite what another has published.
+-- Reports are ASCII JSON, so that no text from an office can be invalid in the database's encoding.
+CREATE TABLE IF NOT EXISTS slicerelay.relay_state (
+    relay text PRIMARY KEY,
+    report text NOT NULL,
+    -- The publisher's connection; NULL after a graceful shutdown.
+    backend_pid integer,
+    updated_at timestamptz NOT NULL
+);
+
+CREATE TABLE IF NOT EXISTS slicerelay.office_state (
+    office_id text,
+    relay text,
+    report text NOT NULL,
+    connected boolean NOT NULL,
+    connected_at timestamptz NOT NULL,
+    updated_at timestamptz NOT NULL,
+    PRIMARY KEY (office_id, relay)
+) WITH (fillfactor = 40);
+
+-- A list is complete once it has a last page. Each (office_id, relay) has at most one complete and one partial list.
+CREATE TABLE IF NOT EXISTS slicerelay.exception_page (
+    office_id text,
+    relay text,
+    list_id uuid,
+    page_index integer,
+    is_last boolean NOT NULL,
+    entries text NOT NULL,
+    PRIMARY KEY (office_id, relay, list_id, page_index)
+);
+
+-- Relays publish an office's state without delay when it reaches this horizon.
+CREATE TABLE IF NOT EXISTS slicerelay.awaited_horizon (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    number bigint NOT NULL
+);
