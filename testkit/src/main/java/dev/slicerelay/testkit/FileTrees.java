@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -11,9 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** File operations that throw unchecked exceptions. */
 public final class FileTrees {
@@ -74,8 +77,7 @@ public final class FileTrees {
 
     /** Returns the total length of the regular files under {@code root}. */
     public static long countBytes(Path root) {
-        return listTree(root).stream()
-                .filter(Files::isRegularFile)
+        return listNonEmptyFiles(root).stream()
                 .mapToLong(path -> path.toFile().length())
                 .sum();
     }
@@ -89,11 +91,42 @@ public final class FileTrees {
         }
     }
 
-    /** Writes {@code text} to {@code file}, creating parent directories, and returns {@code file}. */
+    /** Writes {@code text} durably to {@code file}, creating parent directories, and returns {@code file}. */
     public static Path writeText(Path file, String text) {
         try {
             createDirectory(requireNonNull(file.toAbsolutePath().getParent()));
-            return Files.writeString(file, text);
+            return Files.writeString(
+                    file,
+                    text,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static void appendLine(Path file, String line) {
+        try {
+            Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static List<Path> listNonEmptyFiles(Path root) {
+        return listTree(root).stream()
+                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                .toList();
+    }
+
+    public static void flipRandomBit(Path file, RandomGenerator random) {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            long offset = random.nextLong(content.length());
+            content.seek(offset);
+            int flipped = content.read() ^ (1 << random.nextInt(Byte.SIZE));
+            content.seek(offset);
+            content.write(flipped);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

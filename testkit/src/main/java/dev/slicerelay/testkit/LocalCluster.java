@@ -101,15 +101,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts a relay that connects to the source through {@code sourceRoute}, such as a {@link TcpProxy}. */
-    public synchronized RelayProcess startRelay(Database sourceRoute, String... options) {
+    public RelayProcess startRelay(Database sourceRoute, String... options) {
+        return startRelay(sourceRoute, "127.0.0.1:" + Ports.allocatePort(), List.of(options));
+    }
+
+    /** Starts a relay that listens on {@code address}, as HOST:PORT. */
+    public synchronized RelayProcess startRelay(Database sourceRoute, String address, List<String> options) {
         Path dataDirectory = directory.resolve("relay-" + (relays.size() + 1));
-        RelayProcess relay = new RelayProcess(
-                launcher,
-                sourceRoute,
-                "127.0.0.1:" + Ports.allocatePort(),
-                dataDirectory,
-                logDirectory,
-                List.of(options));
+        RelayProcess relay = new RelayProcess(launcher, sourceRoute, address, dataDirectory, logDirectory, options);
         relays.add(relay);
         relay.start();
         return relay;

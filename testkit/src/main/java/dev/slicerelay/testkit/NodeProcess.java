@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,18 @@ public class NodeProcess implements AutoCloseable {
 
     public long getPid() {
         return getProcess().getPid();
+    }
+
+    /** Returns the resident set size on Linux; empty if the process is not running. */
+    public synchronized OptionalLong readResidentBytes() {
+        if (!isAlive()) {
+            return OptionalLong.empty();
+        }
+        return FileTrees.readText(Path.of("/proc/" + getPid() + "/status"))
+                .lines()
+                .filter(line -> line.startsWith("VmRSS:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
+                .findFirst();
     }
 
     public Path getLogFile() {

@@ -1,10 +1,13 @@
 package dev.slicerelay.testkit.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.history.SliceHistory.CommittedState;
 import dev.slicerelay.testkit.history.SliceHistory.StateDigest;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -43,7 +46,8 @@ public final class HistoryChecker {
 
     public static HistoryVerdict checkOffice(Database source, String officeId, Path observationLog) {
         try (Connection connection = source.connect();
-                BufferedReader reader = Files.newBufferedReader(observationLog)) {
+                BufferedReader reader =
+                        new BufferedReader(new InputStreamReader(Files.newInputStream(observationLog), UTF_8))) {
             connection.setAutoCommit(false);
             HistoryChecker checker = new HistoryChecker(connection, officeId);
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
@@ -56,7 +60,7 @@ public final class HistoryChecker {
     }
 
     private void checkLine(String line) throws SQLException {
-        if (line.startsWith(OfficeObserver.STATE)) {
+        if (line.startsWith(OfficeObserver.STATE) && line.endsWith("Z")) {
             String[] fields = line.split(" ", -1);
             checkState(new StateDigest(Long.parseLong(fields[1]), Long.parseLong(fields[2])), fields[3]);
         } else if (line.equals(OfficeObserver.RESTORED)) {

@@ -1,13 +1,10 @@
 package dev.slicerelay.testkit.history;
 
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.oracle.OfficeStateReader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +40,8 @@ public final class OfficeObserver implements AutoCloseable {
     public OfficeObserver(Database database, Path logFile, Duration maxInterval) {
         this.database = database;
         this.logFile = logFile;
+        // Ends a partial line that a killed observer may have left.
+        FileTrees.appendLine(logFile, "");
         loop = CompletableFuture.runAsync(
                 () -> {
                     while (!closed) {
@@ -62,7 +61,7 @@ public final class OfficeObserver implements AutoCloseable {
         try {
             closeReader();
             restoreFiles.run();
-            appendLine(RESTORED);
+            FileTrees.appendLine(logFile, RESTORED);
             previousDigests = "";
         } finally {
             lock.unlock();
@@ -81,24 +80,19 @@ public final class OfficeObserver implements AutoCloseable {
                     .forEach(row -> (row.startsWith(CommitRecorder.LOAD_TABLE + " ") ? loadRows : rows).add(row));
             String digests = TrackedRows.computeDigest(rows) + " " + TrackedRows.computeDigest(loadRows);
             if (!digests.equals(previousDigests)) {
-                appendLine(trackedRows.replaceRows(new HashSet<>(rows)) + STATE + digests + " " + Instant.now());
+                FileTrees.appendLine(
+                        logFile, trackedRows.replaceRows(new HashSet<>(rows)) + STATE + digests + " " + Instant.now());
                 previousDigests = digests;
             }
         } catch (SQLException e) {
             // Reads fail while the office's server is down or a migration holds its locks.
-            appendLine("error " + Instant.now() + " "
-                    + String.valueOf(e.getMessage()).replace('\n', ' '));
+            FileTrees.appendLine(
+                    logFile,
+                    "error " + Instant.now() + " "
+                            + String.valueOf(e.getMessage()).replace('\n', ' '));
             closeReader();
         } finally {
             lock.unlock();
-        }
-    }
-
-    private void appendLine(String line) {
-        try {
-            Files.writeString(logFile, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

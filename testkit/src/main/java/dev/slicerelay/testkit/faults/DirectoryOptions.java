@@ -1,0 +1,32 @@
+package dev.slicerelay.testkit.faults;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Launcher;
+import dev.slicerelay.testkit.LocalCluster;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a role keeps its files. */
+final class DirectoryOptions {
+    @Option(
+            names = "--output",
+            required = true,
+            paramLabel = "DIR",
+            description = "Receives logs, observations and the result.")
+    Path outputDirectory;
+
+    @Option(
+            names = "--data",
+            paramLabel = "DIR",
+            description = "Holds databases and relay disks (default: OUTPUT/data).")
+    private @Nullable Path dataDirectory;
+
+    Path getDataDirectory() {
+        return dataDirectory == null ? outputDirectory.resolve("data") : dataDirectory;
+    }
+
+    LocalCluster createCluster(Database source) {
+        return LocalCluster.create(Launcher.fromSystemProperty(), source, getDataDirectory(), outputDirectory);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.slicerelay.testkit.faults;
+
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.NodeProcess;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.TcpProxy;
+import dev.slicerelay.testkit.history.OfficeObserver;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The faults that can be injected on one machine. */
+final class FaultCatalog {
+    private static final int MAX_FLIPPED_BITS = 8;
+
+    private FaultCatalog() {}
+
+    static List<InjectableFault> listProcessFaults(String role, NodeProcess node) {
+        return List.of(
+                createRestartFault(role + " kill", node, _ -> {}),
+                new InjectableFault(role + " stop", node.getName(), true, _ -> node.stop(), node::start),
+                new InjectableFault(role + " pause", node.getName(), false, _ -> node.pause(), node::resume));
+    }
+
+    static List<InjectableFault> listDiskFaults(RelayProcess relay) {
+        Path disk = relay.getDataDirectory();
+        return List.of(
+                createRestartFault("relay disk wipe", relay, _ -> FileTrees.deleteTree(disk)),
+                createRestartFault("relay disk rollback", relay, _ -> swapWithBackup(disk)),
+                createRestartFault("relay disk bit flip", relay, random -> flipRandomBits(disk, random)));
+    }
+
+    static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer) {
+        return createRestartFault(
+                "office file rollback",
+                office,
+                _ -> observer.restoreDatabase(() -> swapWithBackup(office.getDirectory())));
+    }
+
+    static InjectableFault createCrashFault(String name, PostgresServer server) {
+        return new InjectableFault(name + " crash", name, true, _ -> server.crash(), server::restart);
+    }
+
+    /** Lists the faults that affect all of {@code proxies} at once. */
+    static List<InjectableFault> listLinkFaults(String linkKind, String nodeName, List<TcpProxy> proxies) {
+        String targetName = linkKind + " of " + nodeName;
+        Runnable heal = () -> proxies.forEach(TcpProxy::heal);
+        Consumer<RandomGenerator> throttle = random -> proxies.forEach(proxy -> {
+            proxy.setDelay(Duration.ofMillis(random.nextInt(300)));
+            proxy.setBandwidth(random.nextInt(10_000, 500_000));
+        });
+        Consumer<RandomGenerator> dropRepeatedly = random -> {
+            for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
+                proxies.forEach(TcpProxy::dropConnections);
+                Polling.sleep(Duration.ofMillis(random.nextInt(700)));
+            }
+        };
+        return List.of(
+                new InjectableFault(
+                        linkKind + " partition", targetName, false, _ -> proxies.forEach(TcpProxy::blackhole), heal),
+                new InjectableFault(linkKind + " throttle", targetName, false, throttle, heal),
+                new InjectableFault(linkKind + " drop", targetName, false, dropRepeatedly, () -> {}));
+    }
+
+    private static InjectableFault createRestartFault(
+            String kind, NodeProcess node, Consumer<RandomGenerator> damageFiles) {
+        Consumer<RandomGenerator> kill = _ -> node.kill();
+        return new InjectableFault(kind, node.getName(), true, kill.andThen(damageFiles), node::start);
+    }
+
+    /** Puts back the files that {@code directory} held at the previous call. The first call only takes the backup. */
+    private static void swapWithBackup(Path directory) {
+        Path backup = Path.of(directory + ".backup");
+        Path current = Path.of(directory + ".current");
+        FileTrees.copyTree(directory, current);
+        if (Files.exists(backup)) {
+            FileTrees.copyTree(backup, directory);
+        }
+        FileTrees.copyTree(current, backup);
+        FileTrees.deleteTree(current);
+    }
+
+    private static void flipRandomBits(Path directory, RandomGenerator random) {
+        List<Path> files = FileTrees.listNonEmptyFiles(directory);
+        for (int remaining = random.nextInt(MAX_FLIPPED_BITS); remaining >= 0 && !files.isEmpty(); remaining--) {
+            FileTrees.flipRandomBit(files.get(random.nextInt(files.size())), random);
+        }
+    }
+}

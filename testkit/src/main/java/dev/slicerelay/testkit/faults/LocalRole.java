@@ -1,0 +1,133 @@
+package dev.slicerelay.testkit.faults;
+
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.TcpProxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "local", description = "Runs the source, relays, offices and faults on this machine.")
+final class LocalRole extends FaultTestRole {
+    @Mixin
+    private WorkloadOptions workloadOptions;
+
+    @Mixin
+    private RetentionOptions retention;
+
+    @Option(names = "--faults", description = "Inject at least this many faults (default: ${DEFAULT-VALUE}).")
+    private int faultCount = 50;
+
+    @Option(names = "--concurrent-faults", description = "Most faults at one time (default: ${DEFAULT-VALUE}).")
+    private int concurrency = 3;
+
+    @Option(
+            names = "--only",
+            paramLabel = "REGEX",
+            description = "Inject only the kinds of fault whose name contains a match.")
+    private Pattern kindPattern = Pattern.compile("");
+
+    @Option(names = "--relays", description = "The number of relays (default: ${DEFAULT-VALUE}).")
+    private int relayCount = 3;
+
+    @Option(
+            names = "--soak",
+            description =
+                    "Sample memory and disk use and require a plateau. Never restarts the first relay and office.")
+    private boolean soak;
+
+    private final List<InjectableFault> faults = new ArrayList<>();
+
+    @Override
+    void runRole(RunReport report) {
+        Path sourceDirectory = directories.getDataDirectory().resolve("source");
+        if (Files.exists(sourceDirectory)
+                || Files.exists(report.getOutputDirectory().resolve("events.log"))) {
+            throw new IllegalArgumentException(
+                    "--output or --data holds an earlier run; delete it or name another directory");
+        }
+        try (PostgresServer server = PostgresServer.open(sourceDirectory, Map.of());
+                LocalCluster cluster = directories.createCluster(server.getDatabase("postgres"));
+                ObservedOffices offices = new ObservedOffices(cluster, report)) {
+            faults.add(FaultCatalog.createCrashFault("source", server));
+            faults.add(FaultCatalog.createCrashFault("office database", offices.getOfficeServer()));
+            try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
+                cluster.createAllTokens();
+                workload.startWriters();
+                startRelays(cluster, server.getPort());
+                startOffices(cluster, offices, workload.getOfficeIds());
+                injectFaults(cluster, workload, report);
+            }
+            report.logEvent("writes and faults have ended");
+            offices.checkPromises();
+            checkNodes(cluster, report);
+        }
+    }
+
+    private void startRelays(LocalCluster cluster, int sourcePort) {
+        for (int index = 0; index < relayCount; index++) {
+            TcpProxy proxy = cluster.startProxy(sourcePort);
+            RelayProcess relay = cluster.startRelay(
+                    proxy.routeDatabase(cluster.getSource()),
+                    retention.formatArguments().toArray(String[]::new));
+            faults.addAll(FaultCatalog.listProcessFaults("relay", relay));
+            faults.addAll(FaultCatalog.listDiskFaults(relay));
+            faults.addAll(FaultCatalog.listLinkFaults("source link", relay.getName(), List.of(proxy)));
+        }
+    }
+
+    /** Each pair of office and relay has its own proxy, so that either end can be cut off alone. */
+    private void startOffices(LocalCluster cluster, ObservedOffices offices, List<String> officeIds) {
+        Map<RelayProcess, List<TcpProxy>> proxiesByRelay = new LinkedHashMap<>();
+        for (String officeId : officeIds) {
+            List<TcpProxy> proxies = new ArrayList<>();
+            for (RelayProcess relay : cluster.getRelays()) {
+                proxies.add(cluster.startProxy(relay.getPort()));
+                proxiesByRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(proxies.getLast());
+            }
+            OfficeProcess office = offices.startOffice(
+                    officeId, proxies.stream().map(TcpProxy::getAddress).toList());
+            faults.addAll(FaultCatalog.listProcessFaults("office", office));
+            faults.addAll(FaultCatalog.listLinkFaults("office link", office.getName(), proxies));
+            if (office.getDatabase().isSqlite()) {
+                faults.add(FaultCatalog.createFileRollbackFault(office, offices.getObserver(office)));
+            }
+        }
+        proxiesByRelay.forEach(
+                (relay, proxies) -> faults.addAll(FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies)));
+    }
+
+    private void injectFaults(LocalCluster cluster, ScenarioWorkload workload, RunReport report) {
+        List<String> soakedNodes = List.of(
+                cluster.getRelays().getFirst().getName(),
+                cluster.getOffices().getFirst().getName());
+        faults.removeIf(fault -> soak && fault.endsProcess() && soakedNodes.contains(fault.targetName()));
+        faults.removeIf(fault -> !kindPattern.matcher(fault.kind()).find());
+        if (faults.isEmpty()) {
+            throw new IllegalArgumentException("--only " + kindPattern + " matches no kind of fault");
+        }
+        Instant startTime = Instant.now();
+        Optional<ResourceSampler> sampler = soak ? Optional.of(new ResourceSampler(cluster, report)) : Optional.empty();
+        try (FaultInjector _ = new FaultInjector(faults, concurrency, workloadOptions.seed, report);
+                BackgroundTasks sampling = new BackgroundTasks(report)) {
+            sampler.ifPresent(present -> sampling.startPeriodicTask(ResourceSampler.INTERVAL, present::takeSamples));
+            runUntil(
+                    cluster,
+                    report,
+                    () -> workload.isComplete(startTime)
+                            && (concurrency == 0 || report.getCount(FaultInjector.COUNTER) >= faultCount));
+        }
+        sampler.ifPresent(ResourceSampler::checkGrowth);
+    }
+}

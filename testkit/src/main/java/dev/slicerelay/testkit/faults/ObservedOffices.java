@@ -1,0 +1,120 @@
+package dev.slicerelay.testkit.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.history.HistoryChecker;
+import dev.slicerelay.testkit.history.OfficeObserver;
+import dev.slicerelay.testkit.oracle.ResolvedRules;
+import dev.slicerelay.testkit.oracle.SliceOracle;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The offices on this machine, each with an observer, and the checks at the end of a run. */
+final class ObservedOffices implements AutoCloseable {
+    private static final Duration MAX_OBSERVATION_INTERVAL = Duration.ofMillis(400);
+    private static final String CONVERGENCE_TIMEOUT = "60s";
+
+    private final LocalCluster cluster;
+    private final RunReport report;
+    private final PostgresServer officeServer;
+    private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
+
+    ObservedOffices(LocalCluster cluster, RunReport report) {
+        this.cluster = cluster;
+        this.report = report;
+        officeServer = PostgresServer.open(cluster.getDirectory().resolve("office-postgres"), Map.of());
+    }
+
+    /** Returns the server of the PostgreSQL offices. */
+    PostgresServer getOfficeServer() {
+        return officeServer;
+    }
+
+    OfficeObserver getObserver(OfficeProcess office) {
+        return requireNonNull(observers.get(office));
+    }
+
+    /** Starts an office. The second of every three uses PostgreSQL, and the others SQLite. */
+    OfficeProcess startOffice(String officeId, List<String> relayAddresses) {
+        Database database = observers.size() % 3 == 1
+                ? openPostgresDatabase("office_" + observers.size())
+                : cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE);
+        OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses);
+        observers.put(office, new OfficeObserver(database, getObservationLog(office), MAX_OBSERVATION_INTERVAL));
+        return office;
+    }
+
+    private Database openPostgresDatabase(String name) {
+        boolean exists = officeServer
+                .getDatabase("postgres")
+                .queryRows("SELECT datname FROM pg_database")
+                .contains(name);
+        return exists ? officeServer.getDatabase(name) : officeServer.createDatabase(name);
+    }
+
+    /** Checks that the offices converge in time, then every observed state. Writes and faults must have ended. */
+    void checkPromises() {
+        long startNanos = System.nanoTime();
+        List<String> arguments = new ArrayList<>(List.of("wait", "--timeout", CONVERGENCE_TIMEOUT));
+        observers.keySet().forEach(office -> arguments.addAll(List.of("--office", office.getOfficeId())));
+        CommandResult wait = cluster.runCommand(arguments.toArray(String[]::new));
+        report.addCount("milliseconds to converge", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        if (wait.exitStatus() != 0) {
+            report.addFailure("The offices did not converge within " + CONVERGENCE_TIMEOUT + ": " + wait.stdout()
+                    + wait.stderr());
+        }
+        observers.values().forEach(OfficeObserver::close);
+        observers.keySet().forEach(this::checkHistory);
+        observers.keySet().forEach(this::checkFinalState);
+        String exceptions = cluster.runCommand("parked", "list", "--json").requireSuccess();
+        if (!ResolvedRules.parseYaml(exceptions).isEmpty()) {
+            report.addFailure("Offices with no local constraints report parked, held or retained rows: " + exceptions);
+        }
+    }
+
+    private void checkHistory(OfficeProcess office) {
+        HistoryChecker.HistoryVerdict verdict =
+                HistoryChecker.checkOffice(cluster.getSource(), office.getOfficeId(), getObservationLog(office));
+        report.addCount("office states checked", verdict.stateCount());
+        report.addCount("office states in violation", verdict.violationCount());
+        verdict.violations().forEach(report::addFailure);
+        if (verdict.stateCount() < 2) {
+            report.addFailure("The observer saw no change at office " + office.getOfficeId());
+        }
+    }
+
+    private void checkFinalState(OfficeProcess office) {
+        String rulesText = cluster.getSource()
+                .queryRows("SELECT rules_text FROM fault_test.rules ORDER BY version")
+                .getLast();
+        List<String> differences =
+                new SliceOracle(cluster.getSource(), LoadTable.appendRule(rulesText)).findDifferences(office);
+        if (!differences.isEmpty()) {
+            report.addFailure("Office " + office.getOfficeId() + " differs from its final slice:\n    "
+                    + differences.stream().limit(8).collect(Collectors.joining("\n    ")));
+        }
+    }
+
+    private Path getObservationLog(OfficeProcess office) {
+        return report.getOutputDirectory().resolve(office.getName() + ".observations");
+    }
+
+    @Override
+    public void close() {
+        observers.values().forEach(OfficeObserver::close);
+        observers.keySet().forEach(OfficeProcess::kill);
+        officeServer.close();
+    }
+}
