@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.DatabaseKind;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -108,6 +111,18 @@ public final class ClusterFixture implements AfterEachCallback {
         observers.put(
                 office, new OfficeObserver(office.getDatabase(), getObservationLog(office), OBSERVATION_INTERVAL));
         return office;
+    }
+
+    public OfficeProcess startObservedOffice(String officeId, DatabaseKind kind) {
+        return observeOffice(cluster.startOffice(officeId, kind));
+    }
+
+    /** Waits until {@code parked list} shows exactly {@code expectedEntries}, each as {@code STATE TABLE KEY}. */
+    public void awaitExceptions(String... expectedEntries) {
+        Awaitility.await().atMost(TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofSeconds(2)).dontCatchUncaughtExceptions().untilAsserted(() ->
+                assertThat(readJson("parked", "list"))
+                        .map(entry -> entry.path("state").asText() + " " + entry.path("table").asText() + " " + entry.path("key").asText())
+                        .containsExactlyInAnyOrder(expectedEntries));
     }
 
     /** Executes {@code sql} at the source as one transaction. */

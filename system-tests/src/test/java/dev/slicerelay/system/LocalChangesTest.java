@@ -1,0 +1,72 @@
+package dev.slicerelay.system;
+
+import org.junit.jupiter.api.BeforeEach;
+import dev.slicerelay.testkit.DatabaseKind;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.slicerelay.testkit.OfficeProcess;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.slicerelay.system.ShopSchema.readIds;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An office's own additions survive, and its edits of replicated rows do not. */
+class LocalChangesTest {
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private RelayProcess relay;
+
+    @BeforeEach
+    void startRelay() {
+        ShopSchema.install(fixture);
+        relay = fixture.getCluster().startRelay();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void localColumnAndCascadingNotesSurviveRenameAndReassignment(DatabaseKind kind) {
+        OfficeProcess office = fixture.getCluster().startOffice("1", kind);
+        fixture.awaitExactSlices();
+        office.getDatabase().execute("""
+                ALTER TABLE customer ADD COLUMN rating integer;
+                UPDATE customer SET rating = 5;
+                CREATE TABLE note (id integer PRIMARY KEY, customer_id integer REFERENCES customer ON DELETE CASCADE);
+                INSERT INTO note VALUES (1, 7)""");
+
+        fixture.commitSql("UPDATE customer SET name = 'Gustav' WHERE id = 7");
+        fixture.awaitExactSlices();
+        assertThat(office.getDatabase().queryRows("SELECT name, rating FROM customer WHERE id = 7")).containsExactly("Gustav|5");
+
+        fixture.commitSql("UPDATE customer SET branch_id = 2 WHERE id = 7");
+        fixture.awaitExceptions("retained customer 7");
+        assertThat(readIds(office, "note")).containsExactly(1);
+        assertThat(readIds(office, "sale")).isEmpty();
+
+        office.getDatabase().execute("DELETE FROM note");
+        fixture.getCluster().runCommand("parked", "retry").requireSuccess();
+        fixture.awaitExceptions();
+        fixture.awaitExactSlices();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void editedAndDeletedRowsAreReportedAndRepairedWithNoOperator(DatabaseKind kind) {
+        fixture.allowWarning("differs from its slice");
+        OfficeProcess office = fixture.getCluster().startOffice("1", kind);
+        fixture.awaitExactSlices();
+
+        office.getDatabase().execute("UPDATE customer SET name = 'edited' WHERE id = 1; DELETE FROM customer WHERE id = 2");
+        fixture.commitSql("INSERT INTO sale (id, customer_id) VALUES (21, 2)");
+
+        Polling.waitUntil("the office is repaired", ClusterFixture.TIMEOUT, () -> {
+            assertThat(office.getDatabase().queryRows("SELECT id FROM sale WHERE customer_id NOT IN (SELECT id FROM customer)"))
+                    .as("orphans")
+                    .isEmpty();
+            return fixture.getOracle().findDifferences(office).isEmpty();
+        });
+        assertThat(relay.readWarnings()).anySatisfy(line -> assertThat(line).contains("Office 1 differs", "customer"));
+    }
+}
