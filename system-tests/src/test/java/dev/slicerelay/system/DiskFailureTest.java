@@ -1,0 +1,106 @@
+package dev.slicerelay.system;
+
+import org.junit.jupiter.api.BeforeEach;
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
+import java.io.IOException;
+import java.util.List;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.NodeProcess;
+import dev.slicerelay.testkit.OfficeProcess;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import dev.slicerelay.testkit.Polling;
+import java.io.RandomAccessFile;
+import dev.slicerelay.testkit.RelayProcess;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A failed disk never causes a wrong row, and its node recovers by itself. */
+class DiskFailureTest {
+    private static final int FILE_SIZE_LIMIT = 300_000;
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+    private RelayProcess relay;
+    private OfficeProcess office;
+
+    @BeforeEach
+    void startCluster() {
+        ShopSchema.install(fixture);
+        relay = cluster.startRelay("--journal-retention", "8s");
+        office = fixture.startObservedOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void onlyRelayRecoversFromEachKindOfDamage() {
+        Path disk = relay.getDataDirectory();
+        Path backup = disk.resolveSibling("backup");
+        SplittableRandom random = new SplittableRandom(1);
+
+        restartRelayAfter(() -> FileTrees.copyTree(disk, backup));
+        restartRelayAfter(() -> FileTrees.listNonEmptyFiles(disk).forEach(file -> FileTrees.flipRandomBit(file, random)));
+        restartRelayAfter(() -> FileTrees.copyTree(backup, disk));
+        restartRelayAfter(() -> FileTrees.listNonEmptyFiles(disk).forEach(DiskFailureTest::zeroSecondHalf));
+        restartRelayAfter(() -> FileTrees.deleteTree(disk));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void relayRecoversFromFullDisk() {
+        assertRecoveryFromFailedWrites(relay, "File too large");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void officeRetriesWholeDeliveryOnFullDisk() {
+        assertRecoveryFromFailedWrites(office, "File too large|SQLITE_IOERR|SQLITE_FULL");
+    }
+
+    private void restartRelayAfter(Runnable damageDisk) {
+        relay.stop();
+        damageDisk.run();
+        fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = name || '+'");
+        relay.start();
+        fixture.awaitExactSlices();
+    }
+
+    /** A file size limit fails writes as a full disk does, and needs no privileges. */
+    private void assertRecoveryFromFailedWrites(NodeProcess node, String errorRegex) {
+        fixture.allowWarning(errorRegex);
+        limitFileSize(node, Integer.toString(FILE_SIZE_LIMIT));
+        fixture.commitSql(ShopSchema.formatCustomerInsert(1, 30_000));
+        Polling.waitUntil(node.getName() + " reports a failed write", ClusterFixture.TIMEOUT,
+                () -> Pattern.compile(errorRegex).matcher(node.readLog()).find());
+        assertThat(fixture.readJson("parked", "list")).isEmpty();
+
+        limitFileSize(node, "unlimited");
+        fixture.commitSql("DELETE FROM customer WHERE id = 7");
+        fixture.awaitExactSlices();
+    }
+
+    private static void limitFileSize(NodeProcess node, String softLimit) {
+        CommandResult.run(List.of("prlimit", "--pid", Long.toString(node.getPid()), "--fsize=" + softLimit + ":")).requireSuccess();
+    }
+
+    /** Imitates a power loss that kept a file's length and lost its last blocks. */
+    private static void zeroSecondHalf(Path file) {
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            long length = content.length();
+            content.setLength(length / 2);
+            content.setLength(length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

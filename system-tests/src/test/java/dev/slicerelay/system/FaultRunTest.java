@@ -1,0 +1,27 @@
+package dev.slicerelay.system;
+
+import dev.slicerelay.testkit.faults.FaultTestCommand;
+import dev.slicerelay.testkit.FileTrees;
+import java.nio.file.Path;
+import dev.slicerelay.testkit.TemporaryDirectory;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A short run of {@code tools/fault-test}, with every step of the reference scenario. */
+class FaultRunTest {
+    @Test
+    void officesHoldOnlyCommittedSlicesUnderRandomFaults() {
+        Path output = Path.of("target", "fault-test").toAbsolutePath();
+        FileTrees.deleteTree(output);
+        // Not a @TempDir, which the database server's user could not enter.
+        Path data = Path.of(System.getProperty("java.io.tmpdir"), "slicerelay-fault-test-" + UUID.randomUUID());
+        try (TemporaryDirectory _ = new TemporaryDirectory(data)) {
+            int exitStatus = FaultTestCommand.execute(
+                    "local", "--scenario=../testkit/scenarios/wholesale", "--output=" + output, "--data=" + data,
+                    "--seed=1", "--faults=20", "--concurrent-faults=2", "--relays=2", "--step-seconds=5", "--rate=10", "--load-rate=50");
+
+            assertThat(exitStatus).as(FileTrees.readText(output.resolve("result.txt"))).isZero();
+        }
+    }
+}

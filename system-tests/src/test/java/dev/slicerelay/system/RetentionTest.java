@@ -1,0 +1,56 @@
+package dev.slicerelay.system;
+
+import dev.slicerelay.testkit.DatabaseKind;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.slicerelay.system.ShopSchema.readIds;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Absent nodes pin nothing at the source, and skip nothing when they return. */
+class RetentionTest {
+    private static final String[] SHORT_RETENTION = {"--journal-retention", "4s", "--log-retention", "2s"};
+    private static final String STEADY_WRITE = "UPDATE price SET amount = amount + 1";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+
+    @Test
+    void darkOfficeAndPausedRelayOutlastTheJournal() {
+        ShopSchema.install(fixture);
+        RelayProcess running = cluster.startRelay(SHORT_RETENTION);
+        OfficeProcess darkOffice = fixture.startObservedOffice("2", DatabaseKind.SQLITE);
+        RelayProcess paused = cluster.startRelay(SHORT_RETENTION);
+        OfficeProcess liveOffice = fixture.observeOffice(
+                cluster.startOffice("1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
+        fixture.awaitExactSlices();
+
+        darkOffice.kill();
+        paused.pause();
+        fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = 'moved' WHERE id IN (3, 7)");
+        Polling.waitUntil("the journal has dropped the move", ClusterFixture.TIMEOUT, () -> {
+            JournalProbe.awaitTruncation(fixture, STEADY_WRITE);
+            return fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '%moved%'") == 0;
+        });
+        paused.resume();
+        darkOffice.start();
+        fixture.awaitExactSlices();
+        assertThat(readIds(liveOffice, "sale")).containsExactly(31);
+        assertThat(readIds(darkOffice, "sale")).containsExactly(71, 72);
+
+        running.kill();
+        paused.kill();
+        fixture.commitSql(ShopSchema.formatCustomerInsert(1, 20_000));
+        JsonNode status = fixture.readJson("status");
+        assertThat(status.findPath("journal_bytes").asLong()).as("%s", status).isGreaterThan(1_000_000);
+        assertThat(status.findPath("journal_age_seconds").asDouble()).as("%s", status).isPositive();
+    }
+}
