@@ -1,13 +1,12 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.DatabaseKind;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -29,8 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.awaitility.Awaitility;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -119,9 +118,15 @@ public final class ClusterFixture implements AfterEachCallback {
 
     /** Waits until {@code parked list} shows exactly {@code expectedEntries}, each as {@code STATE TABLE KEY}. */
     public void awaitExceptions(String... expectedEntries) {
-        Awaitility.await().atMost(TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofSeconds(2)).dontCatchUncaughtExceptions().untilAsserted(() ->
-                assertThat(readJson("parked", "list"))
-                        .map(entry -> entry.path("state").asText() + " " + entry.path("table").asText() + " " + entry.path("key").asText())
+        Awaitility.await()
+                .atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofSeconds(2))
+                .dontCatchUncaughtExceptions()
+                .untilAsserted(() -> assertThat(readJson("parked", "list"))
+                        .map(entry -> entry.path("state").asText() + " "
+                                + entry.path("table").asText() + " "
+                                + entry.path("key").asText())
                         .containsExactlyInAnyOrder(expectedEntries));
     }
 

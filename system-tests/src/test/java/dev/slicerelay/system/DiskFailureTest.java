@@ -1,24 +1,24 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FileTrees;
-import java.io.IOException;
-import java.util.List;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import dev.slicerelay.testkit.Polling;
-import java.io.RandomAccessFile;
 import dev.slicerelay.testkit.RelayProcess;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -49,7 +49,8 @@ class DiskFailureTest {
         SplittableRandom random = new SplittableRandom(1);
 
         restartRelayAfter(() -> FileTrees.copyTree(disk, backup));
-        restartRelayAfter(() -> FileTrees.listNonEmptyFiles(disk).forEach(file -> FileTrees.flipRandomBit(file, random)));
+        restartRelayAfter(
+                () -> FileTrees.listNonEmptyFiles(disk).forEach(file -> FileTrees.flipRandomBit(file, random)));
         restartRelayAfter(() -> FileTrees.copyTree(backup, disk));
         restartRelayAfter(() -> FileTrees.listNonEmptyFiles(disk).forEach(DiskFailureTest::zeroSecondHalf));
         restartRelayAfter(() -> FileTrees.deleteTree(disk));
@@ -80,7 +81,9 @@ class DiskFailureTest {
         fixture.allowWarning(errorRegex);
         limitFileSize(node, Integer.toString(FILE_SIZE_LIMIT));
         fixture.commitSql(ShopSchema.formatCustomerInsert(1, 30_000));
-        Polling.waitUntil(node.getName() + " reports a failed write", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                node.getName() + " reports a failed write",
+                ClusterFixture.TIMEOUT,
                 () -> Pattern.compile(errorRegex).matcher(node.readLog()).find());
         assertThat(fixture.readJson("parked", "list")).isEmpty();
 
@@ -90,7 +93,8 @@ class DiskFailureTest {
     }
 
     private static void limitFileSize(NodeProcess node, String softLimit) {
-        CommandResult.run(List.of("prlimit", "--pid", Long.toString(node.getPid()), "--fsize=" + softLimit + ":")).requireSuccess();
+        CommandResult.run(List.of("prlimit", "--pid", Long.toString(node.getPid()), "--fsize=" + softLimit + ":"))
+                .requireSuccess();
     }
 
     /** Imitates a power loss that kept a file's length and lost its last blocks. */

@@ -1,15 +1,15 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.DatabaseKind;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.List;
-import dev.slicerelay.testkit.LocalCluster;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Values arrive exact and in one form, whatever the writer's settings and whichever path they take. */
 class ExtremeValuesTest {
@@ -39,8 +39,11 @@ class ExtremeValuesTest {
                     (0, 0.100, 0.01, 5e-324, '-infinity', '0001-01-01 00:00+00', NULL, NULL, E'1.10\\t\\\\N')""");
 
         for (Database office : offices) {
-            assertThat(office.queryRows("SELECT id, wide, narrow, ratio, day, moment, length(data), items, length(body) FROM sample WHERE id > 0"))
-                    .containsExactly("9223372036854775807|123456789012345678.901|NaN|NaN|12000-01-01|infinity|0|{1,NULL}|10485760");
+            assertThat(
+                            office.queryRows(
+                                    "SELECT id, wide, narrow, ratio, day, moment, length(data), items, length(body) FROM sample WHERE id > 0"))
+                    .containsExactly(
+                            "9223372036854775807|123456789012345678.901|NaN|NaN|12000-01-01|infinity|0|{1,NULL}|10485760");
             assertThat(office.queryRows("SELECT wide FROM sample WHERE id = 0")).containsExactly("0.100");
         }
     }
@@ -54,20 +57,30 @@ class ExtremeValuesTest {
                         INSERT INTO event SELECT moment, '2024-02-03', '2024-02-03 04:05:06.7', '-1 day +2 hours',
                             0.1::float8 + 0.2::float8, ARRAY[moment]
                         FROM generate_series(timestamptz '2024-02-03 00:00+00', '2024-02-03 02:00+00', '1 hour') moment"""),
-                formatWithSettings("America/St_Johns", "German", "iso_8601",
+                formatWithSettings(
+                        "America/St_Johns",
+                        "German",
+                        "iso_8601",
                         "UPDATE event SET day = day + 1 WHERE occurred_at = '2024-02-03 01:00+00'"),
-                formatWithSettings("Europe/Dublin", "Postgres, MDY", "postgres_verbose",
+                formatWithSettings(
+                        "Europe/Dublin",
+                        "Postgres, MDY",
+                        "postgres_verbose",
                         "DELETE FROM event WHERE occurred_at = '2024-02-03 02:00+00'"));
 
         String query = "SELECT * FROM event ORDER BY occurred_at";
-        assertThat(offices.getFirst().queryRows(query)).hasSize(2).isEqualTo(offices.getLast().queryRows(query));
-        assertThat(offices.getFirst().queryRows("SELECT day FROM event ORDER BY occurred_at")).containsExactly("2024-02-03", "2024-02-04");
+        assertThat(offices.getFirst().queryRows(query))
+                .hasSize(2)
+                .isEqualTo(offices.getLast().queryRows(query));
+        assertThat(offices.getFirst().queryRows("SELECT day FROM event ORDER BY occurred_at"))
+                .containsExactly("2024-02-03", "2024-02-04");
     }
 
     /** The driver closes a connection whose DateStyle is not ISO, so the block restores it. */
     private static String formatWithSettings(String timeZone, String dateStyle, String intervalStyle, String sql) {
-        return "DO $$ BEGIN SET TimeZone = '" + timeZone + "'; SET DateStyle = '" + dateStyle + "'; SET IntervalStyle = "
-                + intervalStyle + "; SET extra_float_digits = -3; " + sql + "; RESET DateStyle; END $$";
+        return "DO $$ BEGIN SET TimeZone = '" + timeZone + "'; SET DateStyle = '" + dateStyle
+                + "'; SET IntervalStyle = " + intervalStyle + "; SET extra_float_digits = -3; " + sql
+                + "; RESET DateStyle; END $$";
     }
 
     /** Returns an office that received each transaction from the journal, and one loaded by a relay built afterwards. */
@@ -81,7 +94,10 @@ class ExtremeValuesTest {
             fixture.awaitExactSlices();
             fixture.commitSql(transaction);
         }
-        OfficeProcess loaded = cluster.startOffice("2", cluster.createOfficeDatabase("2", kind), List.of(cluster.startRelay().getAddress()));
+        OfficeProcess loaded = cluster.startOffice(
+                "2",
+                cluster.createOfficeDatabase("2", kind),
+                List.of(cluster.startRelay().getAddress()));
         fixture.awaitExactSlices();
         return List.of(streamed.getDatabase(), loaded.getDatabase());
     }

@@ -1,12 +1,13 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.faults.FaultTestCommand;
-import dev.slicerelay.testkit.FileTrees;
-import java.nio.file.Path;
-import dev.slicerelay.testkit.TemporaryDirectory;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.TemporaryDirectory;
+import dev.slicerelay.testkit.faults.FaultTestCommand;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 
 /** A short run of {@code tools/fault-test}, with every step of the reference scenario. */
 class FaultRunTest {
@@ -18,10 +19,21 @@ class FaultRunTest {
         Path data = Path.of(System.getProperty("java.io.tmpdir"), "slicerelay-fault-test-" + UUID.randomUUID());
         try (TemporaryDirectory _ = new TemporaryDirectory(data)) {
             int exitStatus = FaultTestCommand.execute(
-                    "local", "--scenario=../testkit/scenarios/wholesale", "--output=" + output, "--data=" + data,
-                    "--seed=1", "--faults=20", "--concurrent-faults=2", "--relays=2", "--step-seconds=5", "--rate=10", "--load-rate=50");
+                    "local",
+                    "--scenario=../testkit/scenarios/wholesale",
+                    "--output=" + output,
+                    "--data=" + data,
+                    "--seed=1",
+                    "--faults=20",
+                    "--concurrent-faults=2",
+                    "--relays=2",
+                    "--step-seconds=5",
+                    "--rate=10",
+                    "--load-rate=50");
 
-            assertThat(exitStatus).as(FileTrees.readText(output.resolve("result.txt"))).isZero();
+            assertThat(exitStatus)
+                    .as(FileTrees.readText(output.resolve("result.txt")))
+                    .isZero();
         }
     }
 }

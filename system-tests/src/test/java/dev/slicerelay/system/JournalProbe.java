@@ -1,7 +1,7 @@
 package dev.slicerelay.system;
 
-import java.util.List;
 import dev.slicerelay.testkit.Polling;
+import java.util.List;
 
 /** Observes the rotation of the journal, which no command shows, in the source's catalog. */
 final class JournalProbe {

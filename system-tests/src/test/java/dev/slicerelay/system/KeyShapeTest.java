@@ -1,19 +1,19 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.slicerelay.testkit.CommandResult;
-import dev.slicerelay.testkit.DatabaseKind;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.slicerelay.testkit.FileTrees;
-import java.util.List;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.slicerelay.system.ShopSchema.readIds;
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.OfficeProcess;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Foreign keys to unique pairs, cycles, and tables with no key. */
 class KeyShapeTest {
@@ -70,7 +70,8 @@ class KeyShapeTest {
 
         fixture.commitSql("UPDATE item SET branch_id = 2");
         fixture.awaitExactSlices();
-        assertThat(List.of("kind", "store", "manager")).allSatisfy(table -> assertThat(readIds(office, table)).isEmpty());
+        assertThat(List.of("kind", "store", "manager"))
+                .allSatisfy(table -> assertThat(readIds(office, table)).isEmpty());
     }
 
     @Test
@@ -82,8 +83,10 @@ class KeyShapeTest {
 
         assertThat(result.exitStatus()).isEqualTo(2);
         assertThat(result.stderr()).contains("item").containsIgnoringCase("primary key");
-        assertThat(fixture.getSource().queryRows("SELECT nspname FROM pg_namespace")).doesNotContain("slicerelay");
-        assertThat(readIds(startOffice(DatabaseKind.SQLITE, "ALTER TABLE item ALTER id SET NOT NULL"), "item")).containsExactly(4);
+        assertThat(fixture.getSource().queryRows("SELECT nspname FROM pg_namespace"))
+                .doesNotContain("slicerelay");
+        assertThat(readIds(startOffice(DatabaseKind.SQLITE, "ALTER TABLE item ALTER id SET NOT NULL"), "item"))
+                .containsExactly(4);
     }
 
     private OfficeProcess startOffice(DatabaseKind kind, String schemaSql) {

@@ -1,16 +1,16 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.slicerelay.testkit.DatabaseKind;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.RelayProcess;
+import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.slicerelay.system.ShopSchema.readIds;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An office's own additions survive, and its edits of replicated rows do not. */
 class LocalChangesTest {
@@ -38,7 +38,8 @@ class LocalChangesTest {
 
         fixture.commitSql("UPDATE customer SET name = 'Gustav' WHERE id = 7");
         fixture.awaitExactSlices();
-        assertThat(office.getDatabase().queryRows("SELECT name, rating FROM customer WHERE id = 7")).containsExactly("Gustav|5");
+        assertThat(office.getDatabase().queryRows("SELECT name, rating FROM customer WHERE id = 7"))
+                .containsExactly("Gustav|5");
 
         fixture.commitSql("UPDATE customer SET branch_id = 2 WHERE id = 7");
         fixture.awaitExceptions("retained customer 7");
@@ -58,11 +59,13 @@ class LocalChangesTest {
         OfficeProcess office = fixture.getCluster().startOffice("1", kind);
         fixture.awaitExactSlices();
 
-        office.getDatabase().execute("UPDATE customer SET name = 'edited' WHERE id = 1; DELETE FROM customer WHERE id = 2");
+        office.getDatabase()
+                .execute("UPDATE customer SET name = 'edited' WHERE id = 1; DELETE FROM customer WHERE id = 2");
         fixture.commitSql("INSERT INTO sale (id, customer_id) VALUES (21, 2)");
 
         Polling.waitUntil("the office is repaired", ClusterFixture.TIMEOUT, () -> {
-            assertThat(office.getDatabase().queryRows("SELECT id FROM sale WHERE customer_id NOT IN (SELECT id FROM customer)"))
+            assertThat(office.getDatabase()
+                            .queryRows("SELECT id FROM sale WHERE customer_id NOT IN (SELECT id FROM customer)"))
                     .as("orphans")
                     .isEmpty();
             return fixture.getOracle().findDifferences(office).isEmpty();

@@ -1,15 +1,15 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.FileTrees;
-import java.util.List;
-import dev.slicerelay.testkit.OfficeProcess;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.slicerelay.system.ShopSchema.readIds;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.OfficeProcess;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Rows enter and leave offices with exactly the rows that they select and reference. */
@@ -76,8 +76,9 @@ class ReassignmentTest {
         fixture.commitSql("INSERT INTO branch_list VALUES (1, 1), (2, 1)");
         fixture.awaitExactSlices();
 
-        fixture.commitSql("UPDATE price SET product_id = 4 WHERE id = 23; INSERT INTO branch_list VALUES (1, 2), (2, 2);"
-                + " UPDATE price SET product_id = 5 WHERE id = 23");
+        fixture.commitSql(
+                "UPDATE price SET product_id = 4 WHERE id = 23; INSERT INTO branch_list VALUES (1, 2), (2, 2);"
+                        + " UPDATE price SET product_id = 5 WHERE id = 23");
         fixture.awaitExactSlices();
         assertThat(readIds(sqliteOffice, "product")).containsExactly(1, 2, 5);
 
@@ -106,6 +107,7 @@ class ReassignmentTest {
 
         fixture.awaitExactSlices();
         assertThat(readIds(sqliteOffice, "customer")).containsExactly(1, 2, 700);
-        assertThat(sqliteOffice.getDatabase().queryRows("SELECT customer_id FROM sale")).containsExactly("700", "700");
+        assertThat(sqliteOffice.getDatabase().queryRows("SELECT customer_id FROM sale"))
+                .containsExactly("700", "700");
     }
 }

@@ -1,21 +1,21 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.DatabaseKind;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.slicerelay.testkit.FileTrees;
-import java.util.List;
-import dev.slicerelay.testkit.LocalCluster;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.RelayProcess;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Refused rows are parked and reported, their dependents are held, and everything else is applied. */
 class RefusedRowsTest {
@@ -31,7 +31,8 @@ class RefusedRowsTest {
     void refusedInsertUpdateAndDeleteSurviveRestartsAndClearByThemselves(DatabaseKind kind) {
         OfficeProcess office = startOffice(kind);
         Database database = office.getDatabase();
-        database.execute("CREATE TABLE blocked (name text); INSERT INTO blocked VALUES ('Product 1'), ('Adele'), ('Ben')");
+        database.execute(
+                "CREATE TABLE blocked (name text); INSERT INTO blocked VALUES ('Product 1'), ('Adele'), ('Ben')");
         addBlockingTrigger(database, "product", "INSERT", "NEW");
         addBlockingTrigger(database, "customer", "UPDATE", "NEW");
         addBlockingTrigger(database, "customer", "DELETE", "OLD");
@@ -41,9 +42,12 @@ class RefusedRowsTest {
                 UPDATE customer SET name = 'Adele' WHERE id = 1;
                 INSERT INTO sale (id, customer_id) VALUES (10, 1);
                 UPDATE customer SET branch_id = 2 WHERE id IN (2, 7)""");
-        String[] expected = {"parked product 1", "held price 11", "parked customer 1", "held sale 10", "parked customer 2"};
+        String[] expected = {
+            "parked product 1", "held price 11", "parked customer 1", "held sale 10", "parked customer 2"
+        };
         fixture.awaitExceptions(expected);
-        assertThat(fixture.readJson("parked", "list").findValuesAsText("reason")).anyMatch(reason -> reason.contains("name is blocked"));
+        assertThat(fixture.readJson("parked", "list").findValuesAsText("reason"))
+                .anyMatch(reason -> reason.contains("name is blocked"));
 
         RelayProcess relay = cluster.getRelays().getFirst();
         relay.kill();
@@ -86,9 +90,12 @@ class RefusedRowsTest {
     @Test
     void bulkRefusalDoesNotBlockUnrelatedRows() {
         OfficeProcess office = startOffice(DatabaseKind.SQLITE);
-        office.getDatabase().execute("CREATE TRIGGER closed BEFORE INSERT ON customer BEGIN SELECT RAISE(ABORT, 'closed'); END");
+        office.getDatabase()
+                .execute("CREATE TRIGGER closed BEFORE INSERT ON customer BEGIN SELECT RAISE(ABORT, 'closed'); END");
 
-        fixture.getSource().execute(ShopSchema.formatCustomerInsert(1, BULK_REFUSAL_COUNT) + "; DELETE FROM customer WHERE id = 1");
+        fixture.getSource()
+                .execute(
+                        ShopSchema.formatCustomerInsert(1, BULK_REFUSAL_COUNT) + "; DELETE FROM customer WHERE id = 1");
         cluster.waitForOffices(List.of(office));
         fixture.getSource().execute("UPDATE customer SET branch_id = 2 WHERE id = 7");
         cluster.waitForOffices(List.of(office));
@@ -97,7 +104,9 @@ class RefusedRowsTest {
 
         office.getDatabase().execute("DROP TRIGGER closed");
         cluster.runCommand("parked", "retry").requireSuccess();
-        Polling.waitUntil("the refused rows are applied", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "the refused rows are applied",
+                ClusterFixture.TIMEOUT,
                 () -> office.getDatabase().queryLong("SELECT count(*) FROM customer") > BULK_REFUSAL_COUNT);
         fixture.awaitExceptions();
         fixture.awaitExactSlices();
@@ -109,7 +118,8 @@ class RefusedRowsTest {
 
     private OfficeProcess startOffice(Database database) {
         ShopSchema.install(fixture);
-        OfficeProcess office = cluster.startOffice("1", database, List.of(cluster.startRelay().getAddress()));
+        OfficeProcess office =
+                cluster.startOffice("1", database, List.of(cluster.startRelay().getAddress()));
         fixture.awaitExactSlices();
         return office;
     }
@@ -119,9 +129,11 @@ class RefusedRowsTest {
         String name = "block_" + event;
         String header = "CREATE TRIGGER " + name + " AFTER " + event + " ON " + tableName + " FOR EACH ROW ";
         String condition = image + ".name IN (SELECT name FROM blocked)";
-        database.execute(database.isSqlite()
-                ? header + "WHEN " + condition + " BEGIN SELECT RAISE(ABORT, 'name is blocked'); END"
-                : "CREATE FUNCTION " + name + "() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF " + condition
-                        + " THEN RAISE 'name is blocked'; END IF; RETURN NULL; END $$; " + header + "EXECUTE FUNCTION " + name + "()");
+        database.execute(
+                database.isSqlite()
+                        ? header + "WHEN " + condition + " BEGIN SELECT RAISE(ABORT, 'name is blocked'); END"
+                        : "CREATE FUNCTION " + name + "() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF " + condition
+                                + " THEN RAISE 'name is blocked'; END IF; RETURN NULL; END $$; " + header
+                                + "EXECUTE FUNCTION " + name + "()");
     }
 }

@@ -1,16 +1,16 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.DatabaseKind;
+import static dev.slicerelay.system.ShopSchema.readIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.RelayProcess;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.slicerelay.system.ShopSchema.readIds;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Absent nodes pin nothing at the source, and skip nothing when they return. */
@@ -29,8 +29,8 @@ class RetentionTest {
         RelayProcess running = cluster.startRelay(SHORT_RETENTION);
         OfficeProcess darkOffice = fixture.startObservedOffice("2", DatabaseKind.SQLITE);
         RelayProcess paused = cluster.startRelay(SHORT_RETENTION);
-        OfficeProcess liveOffice = fixture.observeOffice(
-                cluster.startOffice("1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
+        OfficeProcess liveOffice = fixture.observeOffice(cluster.startOffice(
+                "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
         fixture.awaitExactSlices();
 
         darkOffice.kill();
@@ -38,7 +38,8 @@ class RetentionTest {
         fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = 'moved' WHERE id IN (3, 7)");
         Polling.waitUntil("the journal has dropped the move", ClusterFixture.TIMEOUT, () -> {
             JournalProbe.awaitTruncation(fixture, STEADY_WRITE);
-            return fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '%moved%'") == 0;
+            return fixture.getSource().queryLong("SELECT count(*) FROM slicerelay.journal WHERE new_row LIKE '%moved%'")
+                    == 0;
         });
         paused.resume();
         darkOffice.start();
@@ -51,6 +52,8 @@ class RetentionTest {
         fixture.commitSql(ShopSchema.formatCustomerInsert(1, 20_000));
         JsonNode status = fixture.readJson("status");
         assertThat(status.findPath("journal_bytes").asLong()).as("%s", status).isGreaterThan(1_000_000);
-        assertThat(status.findPath("journal_age_seconds").asDouble()).as("%s", status).isPositive();
+        assertThat(status.findPath("journal_age_seconds").asDouble())
+                .as("%s", status)
+                .isPositive();
     }
 }

@@ -1,8 +1,8 @@
 package dev.slicerelay.system;
 
-import java.util.List;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Queries;
+import java.util.List;
 
 /** The small schema that most system tests share: see {@code shop.sql} and {@code shop.yaml}. */
 final class ShopSchema {
@@ -18,11 +18,14 @@ final class ShopSchema {
 
     /** Returns SQL that inserts {@code count} customers, from id 1000 on, whose names do not compress below 16 bytes. */
     static String formatCustomerInsert(int branchId, int count) {
-        return "INSERT INTO customer SELECT 999 + n, " + branchId + ", md5(n::text) FROM generate_series(1, " + count + ") n";
+        return "INSERT INTO customer SELECT 999 + n, " + branchId + ", md5(n::text) FROM generate_series(1, " + count
+                + ") n";
     }
 
     static List<Integer> readIds(OfficeProcess office, String tableName) {
-        return office.getDatabase().queryRows("SELECT id FROM " + tableName + " ORDER BY id").stream().map(Integer::valueOf).toList();
+        return office.getDatabase().queryRows("SELECT id FROM " + tableName + " ORDER BY id").stream()
+                .map(Integer::valueOf)
+                .toList();
     }
 
     static List<String> readNames(OfficeProcess office, String tableName) {

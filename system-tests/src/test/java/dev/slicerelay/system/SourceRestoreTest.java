@@ -1,22 +1,22 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.sql.Connection;
+import static dev.slicerelay.system.ShopSchema.readNames;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
-import java.nio.file.Path;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.slicerelay.system.ShopSchema.readNames;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A restored source is never taken for the original, and a restarted one always is. */
@@ -101,9 +101,13 @@ class SourceRestoreTest {
 
     private void assertOfficeChangesOnlyAfterAcceptance() {
         source.execute("UPDATE customer SET name = 'new history' WHERE id = 2");
-        Polling.waitUntil("status names " + ACCEPT_COMMAND, ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "status names " + ACCEPT_COMMAND,
+                ClusterFixture.TIMEOUT,
                 () -> cluster.runCommand("status").stdout().contains(ACCEPT_COMMAND));
-        assertThat(cluster.runCommand("wait", "--office", "1", "--timeout", "3s").exitStatus()).isNotZero();
+        assertThat(cluster.runCommand("wait", "--office", "1", "--timeout", "3s")
+                        .exitStatus())
+                .isNotZero();
         assertThat(readNames(office, "customer")).containsExactly("old history", "Ben", "Gus");
 
         cluster.runCommand(ACCEPT_COMMAND).requireSuccess();

@@ -1,22 +1,22 @@
 package dev.slicerelay.system;
 
-import java.sql.Connection;
-import dev.slicerelay.testkit.DatabaseKind;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.List;
-import dev.slicerelay.testkit.LocalCluster;
-import dev.slicerelay.testkit.OfficeProcess;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.slicerelay.testkit.Polling;
-import dev.slicerelay.testkit.RelayProcess;
-import java.sql.SQLException;
-import dev.slicerelay.testkit.TcpProxy;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.TcpProxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Deliveries reflect whole committed transactions, whenever those began. */
 class TransactionBoundaryTest {
