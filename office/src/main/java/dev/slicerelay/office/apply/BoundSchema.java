@@ -17,11 +17,13 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A schema matched with the office database's catalog: its tables, and every foreign key from or to them. */
 final class BoundSchema {
     private final Schema schema;
+    private final LocalCatalog catalog;
     private final List<BoundTable> tables = new ArrayList<>();
     /** For each table, the first table of its foreign key cycle, or -1 if it is in none. */
     private final int[] cycleStarts;
@@ -32,6 +34,7 @@ final class BoundSchema {
     /** {@code validatedLater} selects the foreign keys that are added, with validation, before the commit. */
     BoundSchema(Schema schema, Dialect dialect, LocalCatalog catalog, Predicate<ForeignKey> validatedLater) {
         this.schema = schema;
+        this.catalog = catalog;
         ValueCodec codec = dialect.getRowStatements().getCodec();
         for (Table table : schema.tables()) {
             LocalTable local = catalog.getTable(dialect.getTableName(table));
@@ -43,7 +46,7 @@ final class BoundSchema {
             }
         }
         for (Reference reference : Reference.listReferences(schema)) {
-            boolean declared = bindReference(reference, catalog, codec);
+            boolean declared = bindReference(reference, codec);
             ForeignKey key = reference.getForeignKey();
             if (!declared && !validatedLater.test(key)) {
                 tables.get(key.childTable()).requireChecks(Operation.INSERT, Operation.UPDATE);
@@ -52,7 +55,7 @@ final class BoundSchema {
         }
         for (LocalForeignKey key : catalog.getForeignKeys()) {
             if (!replicatedKeys.contains(key)) {
-                bindLocalKey(key, catalog);
+                bindLocalKey(key);
             }
         }
         cycleStarts = findCycleStarts(schema);
@@ -86,8 +89,23 @@ final class BoundSchema {
         return tablesWithUncheckedKeys;
     }
 
+    /** Returns the declared foreign keys, local ones included, that {@code operation} on {@code table} can violate. */
+    List<LocalForeignKey> listViolableKeys(BoundTable table, Operation operation) {
+        TableName name = table.getLocal().name();
+        return switch (operation) {
+            case INSERT -> catalog.getForeignKeysFrom(name);
+            case DELETE -> catalog.getForeignKeysTo(name);
+            case UPDATE ->
+                Stream.concat(
+                                catalog.getForeignKeysFrom(name).stream(),
+                                catalog.getForeignKeysTo(name).stream()
+                                        .filter(key -> !isKey(table, findColumns(table, key.parentColumns()))))
+                        .toList();
+        };
+    }
+
     /** Returns whether the office database declares the foreign key. */
-    private boolean bindReference(Reference reference, LocalCatalog catalog, ValueCodec codec) {
+    private boolean bindReference(Reference reference, ValueCodec codec) {
         ForeignKey key = reference.getForeignKey();
         BoundTable child = tables.get(key.childTable());
         BoundTable parent = tables.get(key.parentTable());
@@ -131,7 +149,7 @@ final class BoundSchema {
         return !declared.isEmpty();
     }
 
-    private void bindLocalKey(LocalForeignKey key, LocalCatalog catalog) {
+    private void bindLocalKey(LocalForeignKey key) {
         LocalTable localChild = catalog.findTable(key.child());
         LocalTable localParent = catalog.findTable(key.parent());
         if (localChild == null || localParent == null || !localParent.hasUniqueIndex(key.parentColumns())) {

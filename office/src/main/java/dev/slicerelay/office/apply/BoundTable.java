@@ -106,10 +106,11 @@ final class BoundTable {
         }
     }
 
-    /** Where 1.5 equals 1.50, or 'a' equals 'A', the delete of an old key would hit the row with the new key. */
+    /** Where 0 equals -0, or 'a' equals 'A', the delete of an old key would hit the row with the new key. */
     private boolean isComparedBytewise(Column column) {
         return switch (column.kind()) {
-            case REAL, DOUBLE, NUMERIC, PADDED_TEXT -> false;
+            case REAL, DOUBLE, PADDED_TEXT -> false;
+            case NUMERIC -> exactTypes;
             case TEXT ->
                 local.managed() && BYTEWISE_TYPE.matcher(column.sqlType()).matches();
             default -> true;

@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the row changes of one transaction, each by the cheapest of three paths that is correct for it.
@@ -34,26 +35,27 @@ final class ChangeApplier {
     private final ApplyMode mode;
     private final ChangeWriter writer;
     private final ReferenceChecker checker;
-    private final SqlSession.SqlAction beforeChildLookups;
+    private final SqlSession.SqlAction indexNewTables;
+    private @Nullable BulkLoad bulkLoad;
     /** The cycle whose inserts and updates are arriving, or -1. */
     private int openCycle = -1;
 
     private boolean cycleHasDirectWrites;
     private boolean cycleHasQueuedChanges;
 
-    /** {@code beforeChildLookups} creates the indexes that were postponed for a bulk load. */
+    /** {@code indexNewTables} creates the indexes that a migration has postponed. */
     ChangeApplier(
             Dialect dialect,
             BoundSchema schema,
             PendingChanges pending,
             ApplyMode mode,
-            SqlSession.SqlAction beforeChildLookups)
+            SqlSession.SqlAction indexNewTables)
             throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
         this.pending = pending;
         this.mode = mode;
-        this.beforeChildLookups = beforeChildLookups;
+        this.indexNewTables = indexNewTables;
         writer = new ChangeWriter(
                 dialect, mode == ApplyMode.IMMEDIATE ? dialect.makeLocalConstraintsImmediate(schema) : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
@@ -63,7 +65,17 @@ final class ChangeApplier {
         return writer;
     }
 
-    void applyChunk(Message.Chunk chunk) throws SQLException {
+    /** Applies a delivery to an office that has {@code storedRowCount} rows. */
+    void applyChunks(Iterable<Message.Chunk> chunks, long storedRowCount) throws SQLException {
+        if (mode == ApplyMode.BULK) {
+            bulkLoad = new BulkLoad(dialect, schema, chunks, storedRowCount);
+        }
+        for (Message.Chunk chunk : chunks) {
+            applyChunk(chunk);
+        }
+    }
+
+    private void applyChunk(Message.Chunk chunk) throws SQLException {
         if (chunk.rowCount() == 0) {
             return;
         }
@@ -71,7 +83,9 @@ final class ChangeApplier {
         BoundTable table = schema.getTable(chunk.table());
         boolean isDelete = chunk.operation() == Operation.DELETE;
         enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
-        if (mode == ApplyMode.DIRECT && table.allowsDirect(chunk.operation()) && !isNearPendingChanges(table)) {
+        if (table.allowsDirect(chunk.operation())
+                && !isNearPendingChanges(table)
+                && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk))) {
             cycleHasDirectWrites = true;
             if (writer.writeChunk(table, chunk, rows)) {
                 return;
@@ -112,9 +126,20 @@ final class ChangeApplier {
     void finishChanges() throws SQLException {
         enterCycle(-1);
         if (pending.isInTransaction()) {
-            beforeChildLookups.run();
+            createPostponedIndexes();
             pending.queueAllDependents();
             new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
+        }
+        if (bulkLoad != null) {
+            bulkLoad.finishLoad();
+        }
+    }
+
+    /** Must precede each lookup of children. */
+    private void createPostponedIndexes() throws SQLException {
+        indexNewTables.run();
+        if (bulkLoad != null) {
+            bulkLoad.restoreIndexes();
         }
     }
 
@@ -162,7 +187,7 @@ final class ChangeApplier {
         }
         writer.readStoredImages(table, changes);
         if (changes.stream().anyMatch(change -> change.storedImage != null)) {
-            beforeChildLookups.run();
+            createPostponedIndexes();
         }
         checker.checkPendingParents(table, changes);
         checker.checkParentsExist(table, table.getParentLinks(), changes);
@@ -186,7 +211,7 @@ final class ChangeApplier {
             return;
         }
         if (cycleHasQueuedChanges) {
-            beforeChildLookups.run();
+            createPostponedIndexes();
             GroupResolver resolver = new GroupResolver(dialect, schema, pending, writer, Phase.QUEUED);
             resolver.resolveGroup(table -> schema.getCycle(table) == openCycle);
             if (cycleHasDirectWrites && resolver.hasBlockedChanges()) {

@@ -115,26 +115,29 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
-    void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks) throws SQLException {
+    void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
+            throws SQLException {
         PendingChanges previous = pending;
         boolean sameSchema = schema.equals(storedSchema);
         PendingChanges next = sameSchema ? previous : new PendingChanges(schema);
         try {
-            runWork(new Work(
-                    schema,
-                    next,
-                    applier -> {
-                        for (Message.Chunk chunk : chunks) {
-                            applier.applyChunk(chunk);
-                        }
-                    },
-                    to,
-                    true));
+            runWork(
+                    new Work(schema, next, applier -> applier.applyChunks(chunks, drift.getRowCount()), to, true),
+                    selectMode(sameSchema, expectedRowCount));
         } finally {
             if (!sameSchema) {
                 (schema.equals(storedSchema) ? previous : next).close();
             }
         }
+    }
+
+    private ApplyMode selectMode(boolean sameSchema, long expectedRowCount) throws SQLException {
+        if (!sameSchema) {
+            return storedSchema == null ? ApplyMode.DIRECT : ApplyMode.CHECKED;
+        }
+        return BulkLoad.isWorthwhile(expectedRowCount, drift.getRowCount()) && dialect.allowsBulkMode()
+                ? ApplyMode.BULK
+                : ApplyMode.DIRECT;
     }
 
     /**
@@ -150,29 +153,32 @@ final class DatabaseWriter implements AutoCloseable {
             boundSchema = null;
         }
         int cursor = retryCursor;
-        runWork(new Work(
-                storedSchema,
-                pending,
-                applier -> {
-                    List<Change> roots = pending.readDefiniteRoots(cursor);
-                    retryCursor = roots.isEmpty() ? 0 : roots.getLast().id;
-                    if (roots.isEmpty()) {
-                        pending.queueIndefiniteRoots();
-                    }
-                    applier.retryChanges(roots);
-                },
-                state::position,
-                false));
+        runWork(
+                new Work(
+                        storedSchema,
+                        pending,
+                        applier -> {
+                            List<Change> roots = pending.readDefiniteRoots(cursor);
+                            retryCursor = roots.isEmpty() ? 0 : roots.getLast().id;
+                            if (roots.isEmpty()) {
+                                pending.queueIndefiniteRoots();
+                            }
+                            applier.retryChanges(roots);
+                        },
+                        state::position,
+                        false),
+                ApplyMode.CHECKED);
         return retryCursor != 0;
     }
 
-    private void runWork(Work work) throws SQLException {
+    private void runWork(Work work, ApplyMode firstMode) throws SQLException {
+        // A migration may rebuild a table by dropping it, which would cascade.
         boolean migrating = storedSchema != null && !storedSchema.equals(work.schema());
-        ApplyMode mode = migrating || !work.isDelivery() ? ApplyMode.CHECKED : ApplyMode.DIRECT;
+        ApplyMode mode = firstMode;
         while (usable) {
             boolean committed = false;
             try {
-                dialect.beginTransaction(migrating);
+                dialect.beginTransaction(migrating || mode == ApplyMode.BULK);
                 if (dialect.canMaskViolations()) {
                     pollExternalWrites();
                     mode = mode == ApplyMode.DIRECT && storedSchema != null && drift.mayHaveOrphans()
@@ -182,12 +188,13 @@ final class DatabaseWriter implements AutoCloseable {
                 committed = attemptWork(work, mode);
                 return;
             } catch (SQLException e) {
-                if (mode == ApplyMode.IMMEDIATE || !dialect.classifyError(e).isCausedByRow()) {
+                ApplyMode fallback = mode.getFallback();
+                if (fallback == null || !dialect.classifyError(e).isCausedByRow()) {
                     boundSchema = null;
                     throw e;
                 }
                 LOG.debug("Repeating a transaction that failed in mode {}", mode, e);
-                mode = ApplyMode.values()[mode.ordinal() + 1];
+                mode = fallback;
             } finally {
                 if (!committed) {
                     rollbackWork(work);
@@ -210,7 +217,10 @@ final class DatabaseWriter implements AutoCloseable {
         if (!saveExceptions(work) && !work.isDelivery()) {
             return false;
         }
+        // Rebuilding an index changes the version but no definition.
+        long nextCatalogVersion = mode == ApplyMode.BULK ? dialect.readCatalogVersion() : catalogVersion;
         commitWork(work, applier.getWriter().getRowCountDelta());
+        catalogVersion = nextCatalogVersion;
         return true;
     }
 

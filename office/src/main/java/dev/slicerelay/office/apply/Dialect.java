@@ -47,16 +47,19 @@ interface Dialect extends AutoCloseable {
     /** Returns whether an orphan that already exists can hide a new one from the check at commit. */
     boolean canMaskViolations();
 
-    /** Returns whether {@code table} has an orphan of the kind that {@link #canMaskViolations} describes. */
-    boolean hasMaskingOrphan(TableName table) throws SQLException;
+    /** Scans for a row that violates {@code key}. A database that validates and enforces every key returns false. */
+    boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException;
 
-    /** Starts a write transaction. If {@code migrating}, the database may not enforce foreign keys in it. */
-    void beginTransaction(boolean migrating) throws SQLException;
+    /** Returns whether a transaction can drop indexes and suspend foreign keys, with no effect on readers or triggers. */
+    boolean allowsBulkMode() throws SQLException;
+
+    /** Starts a write transaction. If {@code suspendForeignKeys}, the database need not enforce foreign keys in it. */
+    void beginTransaction(boolean suspendForeignKeys) throws SQLException;
 
     /** Defers every foreign key that can be deferred until the end of the transaction. */
     void deferForeignKeys() throws SQLException;
 
-    /** Enters {@link ApplyMode#IMMEDIATE}. Returns the check to run after each write. */
+    /** Makes local constraints fail a statement, not the transaction. Returns the check to run after each write. */
     SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException;
 
     void commitTransaction() throws SQLException;

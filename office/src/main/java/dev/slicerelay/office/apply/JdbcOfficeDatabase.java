@@ -78,7 +78,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     // In PostgreSQL, DDL would wait for their table locks.
                     inspections.forEach(SnapshotInspection::close);
                 }
-                current.applyDelivery(schema, to, chunks);
+                current.applyDelivery(schema, to, chunks, expectedRowCount);
                 return "";
             });
         } catch (OfficeDatabaseException e) {

@@ -36,12 +36,12 @@ final class LocalCatalog {
             boolean defersDelete,
             boolean defersUpdate,
             boolean deferrable) {
-        /** Returns the join condition between the child, under the alias {@code c}, and {@code parentAlias}. */
-        String formatJoin(String parentAlias) {
+        /** Returns the join condition between the parent, under the alias {@code p}, and {@code childAlias}. */
+        String formatJoin(String childAlias) {
             return SqlText.joinRange(
                     childColumns.size(),
                     " AND ",
-                    index -> parentAlias + "." + SqlText.quoteName(parentColumns.get(index)) + " = c."
+                    index -> "p." + SqlText.quoteName(parentColumns.get(index)) + " = " + childAlias + "."
                             + SqlText.quoteName(childColumns.get(index)));
         }
     }
@@ -81,6 +81,12 @@ final class LocalCatalog {
 
     List<LocalForeignKey> getForeignKeys() {
         return List.copyOf(foreignKeys.values());
+    }
+
+    List<LocalForeignKey> getForeignKeysFrom(TableName child) {
+        return foreignKeys.values().stream()
+                .filter(key -> isSameTable(key.child(), child))
+                .toList();
     }
 
     List<LocalForeignKey> getForeignKeysTo(TableName parent) {

@@ -26,7 +26,16 @@ record LocalTable(
     record LocalColumn(String name, String type, String castType, boolean notNull, boolean generated) {}
 
     /** An expression appears in {@code columns} as an empty name. */
-    record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {}
+    record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {
+        String formatCreateStatement(TableName table) {
+            return "CREATE " + (unique ? "UNIQUE " : "") + "INDEX " + SqlText.quoteName(name) + " ON " + table.toSql()
+                    + " (" + SqlText.quoteNames(columns) + ")";
+        }
+
+        String formatDropStatement(TableName table) {
+            return "DROP INDEX " + new TableName(table.namespace(), name).toSql();
+        }
+    }
 
     LocalTable copyTable() {
         return new LocalTable(name, definition, managed, hasTriggers, columns, new ArrayList<>(indexes), nameOrder);

@@ -131,14 +131,18 @@ final class Migration {
             createIndexes(dialect.readCatalog(), table -> true);
         }
         LocalCatalog catalog = dialect.readCatalog();
+        List<SchemaStatements.NewForeignKeys> additions = new ArrayList<>();
         for (int table = 0; table < schema.tables().size(); table++) {
             LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
             List<String> missingKeys = local.managed() ? objects.listMissingForeignKeys(table, catalog) : List.of();
             if (!missingKeys.isEmpty()) {
-                statements.addForeignKeys(local.name(), missingKeys, createdTables.get(table));
-                changedCatalog = true;
+                additions.add(new SchemaStatements.NewForeignKeys(local.name(), missingKeys, createdTables.get(table)));
             }
             recordProblem(local, dialect.runInSavepoint(() -> statements.watchWrites(local.name())));
+        }
+        if (!additions.isEmpty()) {
+            statements.addForeignKeys(additions);
+            changedCatalog = true;
         }
     }
 
@@ -219,7 +223,7 @@ final class Migration {
                             keys,
                             "",
                             key -> " AND NOT EXISTS (SELECT 1 FROM "
-                                    + key.child().toSql() + " c WHERE " + key.formatJoin("p") + ")"));
+                                    + key.child().toSql() + " c WHERE " + key.formatJoin("c") + ")"));
             LOG.warn(
                     "Table {} is no longer replicated. It remains as a local table with the rows that local rows reference",
                     table.name());

@@ -79,12 +79,17 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public boolean hasMaskingOrphan(TableName table) {
+    public boolean hasUndetectedOrphan(LocalForeignKey key) {
         return false;
     }
 
     @Override
-    public void beginTransaction(boolean migrating) throws SQLException {
+    public boolean allowsBulkMode() {
+        return false;
+    }
+
+    @Override
+    public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
         session.executeUpdate("SET CONSTRAINTS ALL DEFERRED");
     }
 

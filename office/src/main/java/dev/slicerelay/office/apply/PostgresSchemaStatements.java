@@ -95,12 +95,16 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    void addForeignKeys(TableName table, List<String> definitions, boolean validate) throws SQLException {
+    void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
         session.executeSql("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
-        alterTable(
-                table,
-                SqlText.joinEach(
-                        definitions, ", ", definition -> "ADD " + definition + (validate ? "" : " NOT VALID")));
+        for (NewForeignKeys keys : additions) {
+            alterTable(
+                    keys.table(),
+                    SqlText.joinEach(
+                            keys.definitions(),
+                            ", ",
+                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID")));
+        }
     }
 
     @Override

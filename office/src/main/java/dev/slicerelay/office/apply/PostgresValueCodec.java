@@ -27,9 +27,9 @@ final class PostgresValueCodec extends ValueCodec {
     }
 
     @Override
-    void decodeNonNull(Column column, boolean inForeignKey, Object value, RowWriter output) {
+    void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
         String text = value.toString();
-        parseText(column, inForeignKey && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
+        parseText(column, isCompared && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
     }
 
     @Override

@@ -60,9 +60,7 @@ final class SchemaObjects {
         for (LocalTable table : tables) {
             for (LocalIndex index : table.indexes()) {
                 if (index.name().startsWith(INDEX_PREFIX) && !names.contains(index.name())) {
-                    dialect.getSession()
-                            .executeSql(
-                                    "DROP INDEX " + new TableName(table.name().namespace(), index.name()).toSql());
+                    dialect.getSession().executeSql(index.formatDropStatement(table.name()));
                 }
             }
         }
@@ -84,8 +82,7 @@ final class SchemaObjects {
             };
             if (!exists) {
                 planned.indexes().add(new LocalIndex(index.name(), index.columns(), unique, false, false));
-                statements.add("CREATE " + (unique ? "UNIQUE " : "") + "INDEX " + SqlText.quoteName(index.name())
-                        + " ON " + local.name().toSql() + " (" + SqlText.quoteNames(index.columns()) + ")");
+                statements.add(planned.indexes().getLast().formatCreateStatement(local.name()));
             }
         }
         return statements;

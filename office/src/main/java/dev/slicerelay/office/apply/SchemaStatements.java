@@ -10,6 +10,9 @@ abstract class SchemaStatements {
     final Dialect dialect;
     final SqlSession session;
 
+    /** Constraints for one table. If {@code validate}, adding them fails if an existing row violates one. */
+    record NewForeignKeys(TableName table, List<String> definitions, boolean validate) {}
+
     SchemaStatements(Dialect dialect) {
         this.dialect = dialect;
         session = dialect.getSession();
@@ -40,8 +43,7 @@ abstract class SchemaStatements {
 
     abstract List<String> readOwnForeignKeyNames(TableName table) throws SQLException;
 
-    /** Adds table constraints. If {@code validate}, fails if an existing row violates one. */
-    abstract void addForeignKeys(TableName table, List<String> definitions, boolean validate) throws SQLException;
+    abstract void addForeignKeys(List<NewForeignKeys> additions) throws SQLException;
 
     abstract void dropForeignKey(TableName table, String name) throws SQLException;
 

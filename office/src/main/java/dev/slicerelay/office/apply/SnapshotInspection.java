@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -31,6 +33,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private final DriftMonitor.Mark mark;
     private final BitSet scannedTables = new BitSet();
     private final AtomicBoolean closed = new AtomicBoolean();
+    private @Nullable LocalCatalog catalog;
     private @Nullable SchemaMapping schemaMapping;
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
@@ -63,7 +66,8 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
         try {
             requireOpen();
             if (schemaMapping == null) {
-                schemaMapping = new SchemaMapping(reader, reader.readCatalog(), stored, schema);
+                catalog = reader.readCatalog();
+                schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
             }
             TableMapping mapping = schemaMapping.mapTable(table);
             long[] pendingKeyHashes = sameSchema ? scanPendingImages(table, consumer) : new long[0];
@@ -126,9 +130,14 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
 
     private boolean isOrphanFree(TableName table) throws SQLException {
         try {
-            return !reader.hasMaskingOrphan(table);
+            for (LocalCatalog.LocalForeignKey key : requireNonNull(catalog).getForeignKeysFrom(table)) {
+                if (reader.hasUndetectedOrphan(key)) {
+                    return false;
+                }
+            }
+            return true;
         } catch (SQLException e) {
-            // SQLite cannot check a foreign key whose parent's unique index has been dropped.
+            // SQLite cannot check a foreign key whose parent table has been dropped.
             reader.getSession().evictLastStatement();
             return false;
         }

@@ -20,7 +20,7 @@ final class SqliteBackend implements Backend {
     static final int PAGE_BYTES = Integer.getInteger("x.page", 4096);
 
     private static final int BUSY_TIMEOUT_MILLIS = 5000;
-    private static final int WRITER_CACHE_KIB = Integer.getInteger("x.cache", 8192);
+    private static final int WRITER_CACHE_KIB = Integer.getInteger("x.cache", 2048);
     private static final int READER_CACHE_KIB = 1024;
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */

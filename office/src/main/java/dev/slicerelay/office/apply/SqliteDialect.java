@@ -90,9 +90,28 @@ final class SqliteDialect implements Dialect {
         return true;
     }
 
+    /**
+     * A merge of the two indexes eliminates the values that are identical at both ends. Only the others are looked up, with
+     * the parent's affinity and collation as in SQLite's own check. The LIMIT keeps the ORDER BY that selects the merge.
+     */
     @Override
-    public boolean hasMaskingOrphan(TableName table) throws SQLException {
-        return countOrphans(table) > 0;
+    public boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
+        List<String> columns =
+                key.childColumns().stream().map(SqlText::quoteName).toList();
+        return session.hasRows("SELECT 1 FROM (SELECT "
+                + SqlText.joinEach(columns, ", ", column -> column + " COLLATE BINARY AS " + column)
+                + " FROM " + key.child().toSql() + " WHERE "
+                + SqlText.joinEach(columns, " AND ", column -> column + " NOTNULL")
+                + " EXCEPT SELECT " + SqlText.quoteNames(key.parentColumns()) + " FROM "
+                + key.parent().toSql()
+                + " ORDER BY " + String.join(", ", columns) + " LIMIT -1) c WHERE NOT EXISTS (SELECT 1 FROM "
+                + key.parent().toSql() + " p WHERE " + key.formatJoin("+c") + ")");
+    }
+
+    /** The statements of a trigger may depend on foreign key actions. */
+    @Override
+    public boolean allowsBulkMode() throws SQLException {
+        return !session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'trigger'");
     }
 
     private long countOrphans(TableName table) throws SQLException {
@@ -100,12 +119,12 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public void beginTransaction(boolean migrating) throws SQLException {
-        requireNonNull(checkpointer).completeOverdueCheckpoint();
-        // Rebuilding a table drops it, which would cascade. The setting cannot change inside a transaction.
-        if (enforcingForeignKeys == migrating) {
-            session.executeSql("PRAGMA foreign_keys = " + !migrating);
-            enforcingForeignKeys = !migrating;
+    public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
+        requireNonNull(checkpointer).completePassIfDue();
+        // The setting cannot change inside a transaction.
+        if (enforcingForeignKeys == suspendForeignKeys) {
+            session.executeSql("PRAGMA foreign_keys = " + !suspendForeignKeys);
+            enforcingForeignKeys = !suspendForeignKeys;
         }
         triggersToRestore = List.of();
         rowStatements.setAlwaysAborting(false);

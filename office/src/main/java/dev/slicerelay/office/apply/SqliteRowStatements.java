@@ -8,16 +8,20 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** SQLite's row statements: multi-row inserts, and one execution per row for everything else. */
+/** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
-    private static final int PARAMETERS_PER_INSERT = 256;
+    /** Larger statements gain nothing, and their statement journal would outgrow the 64 KiB that stay in memory. */
+    private static final int PARAMETERS_PER_STATEMENT = Integer.getInteger("x.par", 128);
+
     private static final Pattern CONFLICT_CLAUSE = Pattern.compile("(?i)\\bON\\s+CONFLICT\\b");
 
     private final SqlSession session;
     private final ValueCodec codec;
-    private final Map<BoundTable, String> conflictPolicies = new java.util.WeakHashMap<>();
+    private final Map<BoundTable, String> conflictPolicies = new WeakHashMap<>();
     private boolean alwaysAborting;
 
     SqliteRowStatements(SqlSession session, ValueCodec codec) {
@@ -54,7 +58,7 @@ final class SqliteRowStatements implements RowStatements {
         String prefix = "INSERT" + policy + " INTO " + table.getSqlName() + " ("
                 + SqlText.joinEach(columns, ", ", table::getSqlColumn) + ") VALUES ";
         String tuple = "(?" + ",?".repeat(columns.size() - 1) + ")";
-        int rowsPerStatement = Math.max(1, PARAMETERS_PER_INSERT / columns.size());
+        int rowsPerStatement = Math.max(1, PARAMETERS_PER_STATEMENT / columns.size());
         int multiRowEnd = rows.size() - rows.size() % rowsPerStatement;
         Parameters parameters = new Parameters(table.getTable().columns(), columns, rows);
         int count = 0;
@@ -79,8 +83,19 @@ final class SqliteRowStatements implements RowStatements {
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
         List<Column> columns = table.getKeyColumns();
         Parameters parameters = new Parameters(columns, BoundTable.listIndexes(columns), keys);
-        return executeRange(
-                "DELETE FROM " + table.getSqlName() + formatKeyCondition(table), parameters, 0, keys.size(), 1);
+        String prefix = "DELETE FROM " + table.getSqlName();
+        int multiRowEnd = keys.size() - keys.size() % PARAMETERS_PER_STATEMENT;
+        if (multiRowEnd == 0
+                || columns.size() > 1
+                || IntStream.range(0, multiRowEnd)
+                        .anyMatch(index -> keys.getRow(index).isNull(0))) {
+            return executeRange(prefix + formatKeyCondition(table), parameters, 0, keys.size(), 1);
+        }
+        String sql = prefix + " WHERE "
+                + table.getSqlColumn(table.getTable().keyColumns().getFirst()) + " IN (?"
+                + ",?".repeat(PARAMETERS_PER_STATEMENT - 1) + ")";
+        return executeRange(sql, parameters, 0, multiRowEnd, PARAMETERS_PER_STATEMENT)
+                + executeRange(prefix + formatKeyCondition(table), parameters, multiRowEnd, keys.size(), 1);
     }
 
     @Override

@@ -4,7 +4,9 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
@@ -95,12 +97,21 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    void addForeignKeys(TableName table, List<String> definitions, boolean validate) throws SQLException {
-        SqliteTableDefinition definition = readDefinition(table);
-        definitions.forEach(definition::addConstraint);
-        writeDefinition(table, definition);
-        if (validate && dialect.hasMaskingOrphan(table)) {
-            throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + table);
+    void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
+        Map<TableName, SqliteTableDefinition> definitions = new LinkedHashMap<>();
+        for (NewForeignKeys keys : additions) {
+            SqliteTableDefinition definition = readDefinition(keys.table());
+            keys.definitions().forEach(definition::addConstraint);
+            definitions.put(keys.table(), definition);
+        }
+        writeDefinitions(definitions);
+        LocalCatalog catalog = dialect.readCatalog();
+        for (NewForeignKeys keys : additions) {
+            for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(keys.table())) {
+                if (keys.validate() && dialect.hasUndetectedOrphan(key)) {
+                    throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + keys.table());
+                }
+            }
         }
     }
 
@@ -108,7 +119,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     void dropForeignKey(TableName table, String name) throws SQLException {
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeConstraint(name);
-        writeDefinition(table, definition);
+        writeDefinitions(Map.of(table, definition));
     }
 
     /** Drops the indexes of the column first, as PostgreSQL does. */
@@ -140,18 +151,20 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 .getFirst();
     }
 
-    private void writeDefinition(TableName table, SqliteTableDefinition definition) throws SQLException {
-        // Compiling the statement proves that the edited text is valid before it is stored.
-        session.getConnection()
-                .prepareStatement(definition.formatStatement(REBUILT_TABLE))
-                .close();
+    private void writeDefinitions(Map<TableName, SqliteTableDefinition> definitions) throws SQLException {
         long version = dialect.readCatalogVersion();
         session.executeSql("PRAGMA writable_schema = ON");
         try {
-            session.executeUpdate(
-                    "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
-                    definition.formatStatement(table),
-                    table.name());
+            for (Map.Entry<TableName, SqliteTableDefinition> entry : definitions.entrySet()) {
+                // Compiling the statement proves that the edited text is valid before it is stored.
+                session.getConnection()
+                        .prepareStatement(entry.getValue().formatStatement(REBUILT_TABLE))
+                        .close();
+                session.executeUpdate(
+                        "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                        entry.getValue().formatStatement(entry.getKey()),
+                        entry.getKey().name());
+            }
             session.executeSql("PRAGMA schema_version = " + (version + 1));
         } finally {
             session.executeSql("PRAGMA writable_schema = RESET");

@@ -133,7 +133,7 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     @Override
-    void decodeNonNull(Column column, boolean inForeignKey, Object value, RowWriter output) {
+    void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
         requireValid(column, (column.kind() == ValueKind.BYTES) == (value instanceof byte[]));
         if (value instanceof byte[] bytes) {
             output.addBytes(bytes, 0, bytes.length);
@@ -146,7 +146,7 @@ final class SqliteValueCodec extends ValueCodec {
             requireValid(column, Double.isFinite(number.doubleValue()));
             BigDecimal decimal = new BigDecimal(number.toString()).stripTrailingZeros();
             Matcher declared = DECLARED_SCALE.matcher(column.sqlType());
-            int scale = declared.matches() && !inForeignKey ? Integer.parseInt(declared.group(1)) : 0;
+            int scale = declared.matches() && !isCompared ? Integer.parseInt(declared.group(1)) : 0;
             output.addString(decimal.setScale(Math.max(scale, decimal.scale())).toPlainString());
         } else {
             output.addString(value.toString());

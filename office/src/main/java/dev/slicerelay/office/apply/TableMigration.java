@@ -131,7 +131,7 @@ final class TableMigration {
         }
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
             if (session.hasRows("SELECT 1 FROM " + key.child().toSql() + " c JOIN " + name.toSql() + " p ON "
-                    + key.formatJoin("p"))) {
+                    + key.formatJoin("c"))) {
                 throw new OfficeDatabaseException(
                         problem + "rows of table " + key.child() + " reference them; drop that foreign key");
             }

@@ -30,9 +30,9 @@ abstract class ValueCodec {
     /**
      * Adds {@code value} to {@code output}, or throws {@link MalformedDataException}.
      *
-     * @param inForeignKey whether the column is at either end of a foreign key; see {@link ValueKind#NUMERIC}
+     * @param isCompared whether the column is in the key or at either end of a foreign key; see {@link ValueKind#NUMERIC}
      */
-    abstract void decodeNonNull(Column column, boolean inForeignKey, Object value, RowWriter output);
+    abstract void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output);
 
     /** Returns whether a local column of {@code localType} is known to return every value of {@code column} intact. */
     abstract boolean isExactType(Column column, String localType);
@@ -66,15 +66,16 @@ abstract class ValueCodec {
         Table table = schema.getTable(tableIndex);
         List<Column> definitions = table.getColumns(columns);
         boolean[] inKey = new boolean[columns.size()];
-        boolean[] inForeignKey = new boolean[columns.size()];
+        boolean[] isCompared = new boolean[columns.size()];
         for (int index = 0; index < inKey.length; index++) {
             Integer column = columns.get(index);
             inKey[index] = table.keyColumns().contains(column);
-            inForeignKey[index] = schema.foreignKeys().stream()
-                    .anyMatch(key -> (key.childTable() == tableIndex
-                                    && key.childColumns().contains(column))
-                            || (key.parentTable() == tableIndex
-                                    && key.parentColumns().contains(column)));
+            isCompared[index] = inKey[index]
+                    || schema.foreignKeys().stream()
+                            .anyMatch(key -> (key.childTable() == tableIndex
+                                            && key.childColumns().contains(column))
+                                    || (key.parentTable() == tableIndex
+                                            && key.parentColumns().contains(column)));
         }
         return result -> {
             RowWriter output = new RowWriter(inKey.length);
@@ -85,7 +86,7 @@ abstract class ValueCodec {
                     continue;
                 }
                 try {
-                    decodeNonNull(definitions.get(index), inForeignKey[index], value, output);
+                    decodeNonNull(definitions.get(index), isCompared[index], value, output);
                 } catch (MalformedDataException e) {
                     surrogates.addSurrogate(definitions.get(index), value, inKey[index], output);
                 }

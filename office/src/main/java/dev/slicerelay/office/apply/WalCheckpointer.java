@@ -2,29 +2,40 @@ package dev.slicerelay.office.apply;
 
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Checkpoints a SQLite file on a second thread, so that no commit waits for one. The writer's thread calls every method.
  *
- * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed. The first pass copies the bulk
- * while commits continue, and the next one usually copies the remainder between two deliveries. If the writer leaves no
- * such gap, it completes the checkpoint itself, which bounds the WAL.
+ * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed. The second thread copies the
+ * bulk while commits continue, and the writer then copies the remainder between two transactions.
  */
 final class WalCheckpointer implements AutoCloseable {
     static final long THRESHOLD_BYTES = Integer.getInteger("x.wal", 8) * 1024L * 1024;
+    /**
+     * The checkpoint of a large delivery starts after one to two times this delay. Offices that share a disk get such a
+     * delivery together, and the checkpoints of the first would delay the commits of the last.
+     */
+    private static final long LARGE_PASS_DELAY_MILLIS = 30_000;
 
+    private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
     private final String location;
     private final SqlSession writer;
     private final long thresholdFrameCount;
-    private CompletableFuture<?> pass = CompletableFuture.completedFuture(true);
-    /** The size of the WAL at its first pass, or 0. */
-    private long firstPassFrameCount;
+    private long frameCount;
+    private long dueFrameCount;
+    private @Nullable Pass pass;
 
-    private boolean overdue;
+    /** A background checkpoint. The writer waits for it once the WAL has {@code maxFrameCount} frames. */
+    private record Pass(CompletableFuture<Boolean> start, CompletableFuture<?> end, long maxFrameCount) {}
+
+    private record WalSize(long frameCount, long copiedFrameCount) {}
 
     WalCheckpointer(String location, SqlSession writer) throws SQLException {
         this.location = location;
@@ -34,39 +45,63 @@ final class WalCheckpointer implements AutoCloseable {
 
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
-        long frameCount = writer.queryList("PRAGMA wal_checkpoint(NOOP)", result -> result.getLong(2))
+        WalSize size = writer.queryList(
+                        "PRAGMA wal_checkpoint(NOOP)", result -> new WalSize(result.getLong(2), result.getLong(3)))
                 .getFirst();
-        if (frameCount < thresholdFrameCount || frameCount < firstPassFrameCount) {
-            firstPassFrameCount = 0;
-        }
-        // Growth counts from the first pass, so that one large delivery does not make the next small one wait.
-        overdue = firstPassFrameCount > 0 && frameCount - firstPassFrameCount > 2 * thresholdFrameCount;
-        if (frameCount >= thresholdFrameCount && pass.isDone()) {
-            firstPassFrameCount = firstPassFrameCount == 0 ? frameCount : firstPassFrameCount;
-            pass = CompletableFuture.runAsync(
-                    this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start);
+        frameCount = size.frameCount();
+        if (frameCount < thresholdFrameCount) {
+            dueFrameCount = 0;
+        } else if (pass == null && frameCount >= dueFrameCount) {
+            CompletableFuture<Boolean> start = CompletableFuture.completedFuture(true);
+            if (frameCount - size.copiedFrameCount() > 2 * thresholdFrameCount) {
+                long delayMillis =
+                        ThreadLocalRandom.current().nextLong(LARGE_PASS_DELAY_MILLIS, 2 * LARGE_PASS_DELAY_MILLIS);
+                start = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
+            }
+            pass = new Pass(
+                    start,
+                    start.thenRunAsync(
+                            this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start),
+                    2 * frameCount + thresholdFrameCount);
         }
     }
 
     /** Called before each write transaction. */
-    void completeOverdueCheckpoint() throws SQLException {
-        if (overdue) {
-            overdue = false;
-            pass.join();
-            writer.executeSql("PRAGMA wal_checkpoint(PASSIVE)");
+    void completePassIfDue() {
+        if (pass != null && (pass.end().isDone() || frameCount >= pass.maxFrameCount())) {
+            awaitPass();
+            // A reader can prevent the restart.
+            dueFrameCount = frameCount + thresholdFrameCount / 8;
+            runOrWarn(() -> writer.executeSql(CHECKPOINT));
+        }
+    }
+
+    private void awaitPass() {
+        if (pass != null) {
+            pass.start().complete(true);
+            pass.end().join();
+            pass = null;
         }
     }
 
     private void runPass() {
-        try (SqlSession session = SqliteBackend.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
-            session.executeSql("PRAGMA wal_checkpoint(PASSIVE)");
+        runOrWarn(() -> {
+            try (SqlSession session = SqliteBackend.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
+                session.executeSql(CHECKPOINT);
+            }
+        });
+    }
+
+    private void runOrWarn(SqlSession.SqlAction checkpoint) {
+        try {
+            checkpoint.run();
         } catch (SQLException e) {
-            LOG.warn("WAL checkpoint of {} failed and is retried after the next commit: {}", location, e.getMessage());
+            LOG.warn("WAL checkpoint of {} failed and is retried after later commits: {}", location, e.getMessage());
         }
     }
 
     @Override
     public void close() {
-        pass.join();
+        awaitPass();
     }
 }

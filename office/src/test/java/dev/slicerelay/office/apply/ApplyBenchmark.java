@@ -1,33 +1,32 @@
 package dev.slicerelay.office.apply;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.model.Column;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.Operation;
-import java.nio.file.Path;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
-import java.sql.SQLException;
 import dev.slicerelay.model.Schema;
-import java.util.SplittableRandom;
-import java.nio.file.StandardOpenOption;
-import java.sql.Statement;
-import java.util.function.Supplier;
-
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Times one office database without a relay: a first load, a price list moving in and out, live deliveries, an
@@ -52,12 +51,15 @@ final class ApplyBenchmark {
     private static final int HELD_PRICE_COUNT = 120_000;
     private static final int LIVE_DELIVERY_COUNT = Integer.getInteger("slicerelay.deliveries", 1000);
     private static final int LIVE_ROW_COUNT = 24;
-private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation(MOVED_PRICE_COUNT), generatePermutation(HELD_PRICE_COUNT)).toArray();
+    private static final int[] PRODUCT_RANGES = IntStream.concat(
+                    generatePermutation(MOVED_PRICE_COUNT), generatePermutation(HELD_PRICE_COUNT))
+            .toArray();
 
     private final OfficeDatabase database;
     private final SplittableRandom random = new SplittableRandom(1);
     /** Chunks wait off the heap, so that the benchmark runs with the heap size of an office process. */
     private final FileChannel spool;
+
     private final List<Supplier<Message.Chunk>> chunks = new ArrayList<>();
     private long rowCount;
 
@@ -68,8 +70,11 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
 
     static void main(String[] arguments) throws IOException, SQLException {
         try (OfficeDatabase database = OfficeDatabases.open(arguments[0], "A", "source");
-                FileChannel spool = FileChannel.open(Files.createTempFile("chunks", null),
-                        StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE)) {
+                FileChannel spool = FileChannel.open(
+                        Files.createTempFile("chunks", null),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE)) {
             new ApplyBenchmark(database, spool).runSteps(arguments[0], arguments.length > 1);
         }
     }
@@ -77,9 +82,18 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
     private void runSteps(String target, boolean withRefusals) throws SQLException {
         BitSet heldProducts = new BitSet();
         listHeldPrices().forEach(price -> heldProducts.set(getProductId(price)));
-        int[] newProducts = IntStream.range(0, MOVED_PRICE_COUNT).map(ApplyBenchmark::getProductId).filter(id -> !heldProducts.get(id)).toArray();
+        int[] newProducts = IntStream.range(0, MOVED_PRICE_COUNT)
+                .map(ApplyBenchmark::getProductId)
+                .filter(id -> !heldProducts.get(id))
+                .sorted()
+                .toArray();
         for (int table = 0; table < SCHEMA.tables().size(); table++) {
-            addChunks(table, Operation.INSERT, table == PRODUCT ? heldProducts.stream() : table == PRICE ? listHeldPrices() : IntStream.range(0, GROUP_COUNT));
+            addChunks(
+                    table,
+                    Operation.INSERT,
+                    table == PRODUCT
+                            ? heldProducts.stream()
+                            : table == PRICE ? listHeldPrices() : IntStream.range(0, GROUP_COUNT));
         }
         measureStep("load", () -> deliverChunks(chunks, rowCount));
         measureLiveDeliveries();
@@ -97,7 +111,8 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
         measureLiveDeliveries();
         measureStep("inspect", () -> {
             try (OfficeDatabase.Inspection inspection = database.openInspection(SCHEMA)) {
-                IntStream.range(0, SCHEMA.tables().size()).forEach(table -> inspection.scanTable(table, row -> rowCount++));
+                IntStream.range(0, SCHEMA.tables().size())
+                        .forEach(table -> inspection.scanTable(table, row -> rowCount++));
             }
         });
         addChunks(PRICE, Operation.DELETE, IntStream.range(0, MOVED_PRICE_COUNT));
@@ -107,7 +122,13 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
 
     private void measureLiveDeliveries() {
         for (int delivery = 0; delivery < LIVE_DELIVERY_COUNT; delivery++) {
-            addChunks(PRICE, Operation.UPDATE, random.ints(MOVED_PRICE_COUNT, MOVED_PRICE_COUNT + HELD_PRICE_COUNT).distinct().limit(LIVE_ROW_COUNT).sorted());
+            addChunks(
+                    PRICE,
+                    Operation.UPDATE,
+                    random.ints(MOVED_PRICE_COUNT, MOVED_PRICE_COUNT + HELD_PRICE_COUNT)
+                            .distinct()
+                            .limit(LIVE_ROW_COUNT)
+                            .sorted());
         }
         measureStep("live", () -> chunks.forEach(chunk -> deliverChunks(List.of(chunk), LIVE_ROW_COUNT)));
     }
@@ -121,7 +142,8 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
     }
 
     private static void executeSql(String target, String sql) throws SQLException {
-        try (Connection connection = DriverManager.getConnection(target.startsWith("jdbc:") ? target : "jdbc:sqlite:" + target);
+        try (Connection connection =
+                        DriverManager.getConnection(target.startsWith("jdbc:") ? target : "jdbc:sqlite:" + target);
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
@@ -135,33 +157,36 @@ private static final int[] PRODUCT_RANGES = IntStream.concat(generatePermutation
     private static int getProductId(int price) {
         int rangeSize = PRODUCT_COUNT / (price < MOVED_PRICE_COUNT ? MOVED_PRICE_COUNT : HELD_PRICE_COUNT);
         return PRODUCT_RANGES[price] * rangeSize + new SplittableRandom(price).nextInt(rangeSize);
-}
-
-private static IntStream generatePermutation(int count) {
-    SplittableRandom random = new SplittableRandom(count);
-    int[] values = new int[count];
-    for (int index = 0; index < count; index++) {
-        int other = random.nextInt(index + 1);
-        values[index] = values[other];
-        values[other] = index;
     }
-    return IntStream.of(values);
-}
+
+    private static IntStream generatePermutation(int count) {
+        SplittableRandom random = new SplittableRandom(count);
+        int[] values = new int[count];
+        for (int index = 0; index < count; index++) {
+            int other = random.nextInt(index + 1);
+            values[index] = values[other];
+            values[other] = index;
+        }
+        return IntStream.of(values);
+    }
 
     private void addChunks(int table, Operation operation, IntStream ids) {
         BitSet changedColumns = operation == Operation.UPDATE ? BitSet.valueOf(new long[] {0b1000_1000}) : null;
-        ids.mapToObj(id -> generateRow(table, operation, id)).gather(Gatherers.windowFixed(ChunkCodec.MAX_ROW_COUNT)).forEach(images -> {
-            int count = images.size();
-            byte[] payload = ChunkCodec.encodeChunk(SCHEMA, table, operation, changedColumns, images).payload();
-            long offset = callUnchecked(spool::position);
-            int length = callUnchecked(() -> spool.write(ByteBuffer.wrap(payload)));
-            chunks.add(() -> {
-                byte[] bytes = new byte[length];
-                callUnchecked(() -> spool.read(ByteBuffer.wrap(bytes), offset));
-                return new Message.Chunk(table, operation, changedColumns, count, bytes);
-            });
-            rowCount += count;
-        });
+        ids.mapToObj(id -> generateRow(table, operation, id))
+                .gather(Gatherers.windowFixed(ChunkCodec.MAX_ROW_COUNT))
+                .forEach(images -> {
+                    int count = images.size();
+                    byte[] payload = ChunkCodec.encodeChunk(SCHEMA, table, operation, changedColumns, images)
+                            .payload();
+                    long offset = callUnchecked(spool::position);
+                    int length = callUnchecked(() -> spool.write(ByteBuffer.wrap(payload)));
+                    chunks.add(() -> {
+                        byte[] bytes = new byte[length];
+                        callUnchecked(() -> spool.read(ByteBuffer.wrap(bytes), offset));
+                        return new Message.Chunk(table, operation, changedColumns, count, bytes);
+                    });
+                    rowCount += count;
+                });
     }
 
     private byte[] generateRow(int table, Operation operation, int id) {
@@ -171,7 +196,9 @@ private static IntStream generatePermutation(int count) {
             switch (column.name()) {
                 case "id" -> row.addLong(id);
                 case "list_id" -> row.addLong(id / MOVED_PRICE_COUNT);
-                case "product_id" -> row.addLong(getProductId(table == PRICE ? id : MOVED_PRICE_COUNT + random.nextInt(HELD_PRICE_COUNT)));
+                case "product_id" ->
+                    row.addLong(
+                            getProductId(table == PRICE ? id : MOVED_PRICE_COUNT + random.nextInt(HELD_PRICE_COUNT)));
                 case "sku" -> row.addString(Long.toHexString(random.nextLong(1L << 44)));
                 case "name" -> row.addString("Item model " + Long.toHexString(random.nextLong()));
                 case "quantity" -> row.addLong(random.nextInt(100));
@@ -184,19 +211,29 @@ private static IntStream generatePermutation(int count) {
 
     private void deliverChunks(List<Supplier<Message.Chunk>> delivery, long expectedRowCount) {
         Position from = database.getReport().position();
-        database.applyDelivery(SCHEMA, from, () -> new Position(1, from.horizon() + 1, 0),
-                () -> delivery.stream().map(Supplier::get).iterator(), expectedRowCount);
+        database.applyDelivery(
+                SCHEMA,
+                from,
+                () -> new Position(1, from.horizon() + 1, 0),
+                () -> delivery.stream().map(Supplier::get).iterator(),
+                expectedRowCount);
     }
 
     private void measureStep(String name, Runnable step) {
         var system = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
-        long startBytes = readProcessCounter("io", "wchar");
+        long startBytes = readProcessCounter("io", System.getProperty("x.io", "wchar"));
         long startCpuNanos = system.getProcessCpuTime();
         long startNanos = System.nanoTime();
         step.run();
-        System.out.printf(Locale.ROOT, "%-8s %8d rows %6d ms wall %6d ms CPU %5d MiB written %4d MiB peak resident%n",
-                name, rowCount, (System.nanoTime() - startNanos) / 1_000_000, (system.getProcessCpuTime() - startCpuNanos) / 1_000_000,
-                (readProcessCounter("io", "wchar") - startBytes) >> 20, readProcessCounter("status", "VmHWM") >> 10);
+        System.out.printf(
+                Locale.ROOT,
+                "%-8s %8d rows %6d ms wall %6d ms CPU %5d MiB written %4d MiB peak resident%n",
+                name,
+                rowCount,
+                (System.nanoTime() - startNanos) / 1_000_000,
+                (system.getProcessCpuTime() - startCpuNanos) / 1_000_000,
+                (readProcessCounter("io", System.getProperty("x.io", "wchar")) - startBytes) >> 20,
+                readProcessCounter("status", "VmHWM") >> 10);
         chunks.clear();
         rowCount = 0;
     }

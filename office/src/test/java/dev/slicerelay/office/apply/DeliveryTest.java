@@ -119,11 +119,12 @@ class DeliveryTest extends OfficeTestBase {
 
     @Test
     void replacesKeyByAnEqualOneWithAnotherForm() throws SQLException {
-        office.setSchema(TestSchemas.parseSchema("rate: id numeric; name text"));
-        office.deliverChanges("+rate|1.5|low");
-        office.deliverChanges("+rate|1.50|low", "-rate|1.5");
+        office.setSchema(TestSchemas.parseSchema("rate: id double precision; name text"));
+        office.deliverChanges("+rate|0|old");
+        office.deliverChanges("+rate|-0|new", "-rate|0");
 
-        assertThat(office.queryRows("SELECT * FROM rate")).containsExactly("1.50|low");
+        assertThat(office.queryRows("SELECT name FROM rate")).containsExactly("new");
+        assertThat(office.computeDifference(List.of("rate|-0|new"))).isEmpty();
     }
 
     @Test

@@ -42,6 +42,8 @@ class RandomDeliveryTest {
 
     private final Set<String> refusedKeys = new TreeSet<>();
     private final Set<String> notedKeys = new TreeSet<>();
+    /** The triggers that refuse rows also keep SQLite out of its bulk mode. */
+    private boolean withTriggers;
 
     static Stream<Arguments> listSeeds() {
         int seedCount = Integer.getInteger("slicerelay.seeds", 12);
@@ -55,6 +57,7 @@ class RandomDeliveryTest {
             throws SQLException {
         RandomGenerator random = new SplittableRandom(seed);
         try (TestOffice office = new TestOffice(engine, directory)) {
+            withTriggers = seed % 3 != 1;
             installLocalObjects(office);
             for (int step = 1; step <= STEP_COUNT; step++) {
                 Map<String, String> before = readStoredRows(office);
@@ -68,6 +71,7 @@ class RandomDeliveryTest {
                 if (random.nextBoolean()) {
                     assertThat(office.computeDifference(slice.values())).isEmpty();
                 }
+                office.setLargeDeliveries(random.nextBoolean());
                 office.deliverChunks(generateDelivery(office, random));
                 checkSafety(office);
                 office.retryExceptions();
@@ -77,12 +81,12 @@ class RandomDeliveryTest {
         }
     }
 
-    private static void installLocalObjects(TestOffice office) throws SQLException {
+    private void installLocalObjects(TestOffice office) throws SQLException {
         office.deliverChanges();
         office.executeSql(
                 "CREATE TABLE refused (name text)",
                 "CREATE TABLE note (product_id bigint REFERENCES product ON DELETE CASCADE)");
-        for (Table table : TestSchemas.SHOP.tables()) {
+        for (Table table : withTriggers ? TestSchemas.SHOP.tables() : List.<Table>of()) {
             for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
                 String row = event.equals("DELETE") ? "old" : "new";
                 office.addRefusal(
@@ -104,7 +108,7 @@ class RandomDeliveryTest {
             if (random.nextInt(4) == 0 && storedKeys.contains("product|" + id)) {
                 notedKeys.add("product|" + id);
                 office.executeSql("INSERT INTO note VALUES (" + id + ")");
-            } else {
+            } else if (withTriggers) {
                 refusedKeys.add(key);
                 office.executeSql("INSERT INTO refused VALUES ('" + key + "')");
             }

@@ -1,11 +1,15 @@
 package dev.slicerelay.office.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +106,30 @@ class SqliteOfficeTest {
                 .containsExactly(
                         "2024-02-29T12:00:00+00:00|0|NaN|2.5|text|real|12:00:00.000",
                         "2024-02-29T12:00:00.5+00:00|1|0.1|NaN|real|text|12:00:00.500");
+    }
+
+    @Test
+    void fullDiskFailsTheWholeDeliveryAndParksNothing() throws SQLException {
+        office.deliverChanges("+kind|1|Fruit|null");
+        office.getDatabase().close();
+        List<Message.Chunk> chunks =
+                office.encodeChanges(List.of("~kind|1|Food|null", "+product|1|a|" + "x".repeat(1_000_000) + "|1"));
+        try (Backend backend = new SqliteBackend(Path.of(office.getTarget()));
+                Dialect dialect = backend.openWriter();
+                DatabaseWriter writer = new DatabaseWriter(dialect, "A", "source", new DriftMonitor())) {
+            SqlSession.SqlAction delivery =
+                    () -> writer.applyDelivery(TestSchemas.SHOP, () -> new Position(7, 2, 0), chunks, 0);
+            dialect.getSession().executeSql("PRAGMA max_page_count = 100");
+
+            assertThatThrownBy(delivery::run).hasMessageContaining("disk is full");
+            assertThat(office.queryRows("SELECT name, horizon FROM kind, _slicerelay_state"))
+                    .containsExactly("Fruit|1");
+
+            dialect.getSession().executeSql("PRAGMA max_page_count = 100000");
+            delivery.run();
+            assertThat(office.queryRows("SELECT kind.name, horizon FROM kind, product, _slicerelay_state"))
+                    .containsExactly("Food|2");
+        }
     }
 
     @Test

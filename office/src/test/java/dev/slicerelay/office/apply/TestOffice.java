@@ -14,6 +14,7 @@ import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.testkit.PostgresServer;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 
 /**
  * An office database, a second connection that acts as the local application, and a minimal relay.
@@ -47,24 +49,21 @@ final class TestOffice implements AutoCloseable {
     private final String target;
     private final Connection application;
     private OfficeDatabase database;
+    private long expectedRowCount;
     private Schema schema = TestSchemas.SHOP;
 
     TestOffice(Engine engine, Path directory) throws SQLException {
         this.engine = engine;
         target = engine == Engine.SQLITE
                 ? directory.resolve("office " + UUID.randomUUID() + ".db").toString()
-                : createPostgresDatabase();
+                : PostgresServer.getShared().createDatabase().jdbcUrl();
         database = OfficeDatabases.open(target, "A", "source");
         application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
     }
 
-    private static String createPostgresDatabase() throws SQLException {
-        String name = "t" + System.nanoTime();
-        try (Connection c = DriverManager.getConnection(System.getenv("XPG").replace("DB", "postgres"));
-                Statement s = c.createStatement()) {
-            s.execute("create database " + name);
-        }
-        return System.getenv("XPG").replace("DB", name);
+    /** Makes the office choose the strategy of a large delivery, whatever the real size. */
+    void setLargeDeliveries(boolean large) {
+        expectedRowCount = large ? 1_000_000 : 0;
     }
 
     OfficeDatabase getDatabase() {
@@ -94,7 +93,7 @@ final class TestOffice implements AutoCloseable {
 
     void deliverChunks(Iterable<Message.Chunk> chunks) {
         Position from = database.getReport().position();
-        database.applyDelivery(schema, from, () -> new Position(7, from.horizon() + 1, 0), chunks, 0);
+        database.applyDelivery(schema, from, () -> new Position(7, from.horizon() + 1, 0), chunks, expectedRowCount);
     }
 
     List<Message.Chunk> encodeChanges(List<String> changes) {
@@ -234,7 +233,7 @@ final class TestOffice implements AutoCloseable {
         return groups.entrySet().stream()
                 .sorted(Map.Entry.comparingByKey(order.thenComparing(ChunkGroup::operation)))
                 .flatMap(group -> group.getValue().stream()
-                        .gather(java.util.stream.Gatherers.windowFixed(ChunkCodec.MAX_ROW_COUNT))
+                        .gather(Gatherers.windowFixed(ChunkCodec.MAX_ROW_COUNT))
                         .map(images -> ChunkCodec.encodeChunk(
                                 schema, group.getKey().table(), group.getKey().operation(), null, images)))
                 .toList();

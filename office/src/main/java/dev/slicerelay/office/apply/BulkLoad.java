@@ -1,0 +1,117 @@
+package dev.slicerelay.office.apply;
+
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The index and foreign key work of a transaction in {@link ApplyMode#BULK}.
+ *
+ * <p>Rows arrive in the order of one index at best. Maintaining another index or finding a parent then costs a random
+ * page per row, which a small cache cannot hold. Rebuilding the index by sorting, and then merging it with the parent's
+ * key, reads and writes each page once. See journal/office-speed.md.
+ */
+final class BulkLoad {
+    private static final int MIN_DELIVERY_ROW_COUNT = 10_000;
+    private static final int MIN_TABLE_ROW_COUNT = 2_000;
+    /** A merge validates this many rows in the time that the database needs to check the references of one. */
+    private static final int MERGED_ROWS_PER_CHECK = 50;
+    /** A rebuild writes this many index entries in the time of one insert or delete at a random position. */
+    private static final int REBUILT_ENTRIES_PER_WRITE = 10;
+    /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
+    private static final int NEGLIGIBLE_ROW_RATIO = 4;
+
+    private final Dialect dialect;
+    private final BoundSchema schema;
+    private final boolean validatesAnyTable;
+    private final Map<ChunkGroup, Long> rowCounts = new HashMap<>();
+    private final Set<ChunkGroup> startedGroups = new HashSet<>();
+    private final List<String> indexStatements = new ArrayList<>();
+    private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
+
+    /** The deletes of a table, or its inserts and updates. */
+    private record ChunkGroup(int table, boolean isDelete) {
+        ChunkGroup(Message.Chunk chunk) {
+            this(chunk.table(), chunk.operation() == Operation.DELETE);
+        }
+    }
+
+    BulkLoad(Dialect dialect, BoundSchema schema, Iterable<Message.Chunk> chunks, long storedRowCount)
+            throws SQLException {
+        this.dialect = dialect;
+        this.schema = schema;
+        if (!dialect.allowsBulkMode()) {
+            throw new RejectedWriteException("a trigger was created just before the transaction");
+        }
+        long rowCount = 0;
+        for (Message.Chunk chunk : chunks) {
+            rowCounts.merge(new ChunkGroup(chunk), (long) chunk.rowCount(), Long::sum);
+            rowCount += chunk.rowCount();
+        }
+        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * rowCount;
+    }
+
+    static boolean isWorthwhile(long deliveryRowCount, long storedRowCount) {
+        return deliveryRowCount >= Math.max(MIN_DELIVERY_ROW_COUNT, storedRowCount / MERGED_ROWS_PER_CHECK);
+    }
+
+    /** Prepares for writing {@code chunk} with no checks. Returns false if checking its rows costs less. */
+    boolean prepareChunk(BoundTable table, Message.Chunk chunk) throws SQLException {
+        ChunkGroup group = new ChunkGroup(chunk);
+        long rowCount = rowCounts.getOrDefault(group, 0L);
+        if (rowCount < MIN_TABLE_ROW_COUNT && !validatesAnyTable) {
+            return false;
+        }
+        unvalidatedKeys.addAll(schema.listViolableKeys(table, chunk.operation()));
+        if (rowCount >= MIN_TABLE_ROW_COUNT
+                && startedGroups.add(group)
+                && !exceedsRowCount(table, rowCount * REBUILT_ENTRIES_PER_WRITE)) {
+            dropIndexes(table.getLocal());
+        }
+        return true;
+    }
+
+    void restoreIndexes() throws SQLException {
+        for (String sql : indexStatements) {
+            dialect.getSession().executeSql(sql);
+        }
+        indexStatements.clear();
+    }
+
+    /** Restores the indexes, and fails if a foreign key that the writes can have violated has any orphan. */
+    void finishLoad() throws SQLException {
+        restoreIndexes();
+        for (BoundTable table : schema.getTables()) {
+            if (schema.getTablesWithUncheckedKeys().contains(table.getLocal().name())) {
+                unvalidatedKeys.addAll(schema.listViolableKeys(table, Operation.INSERT));
+            }
+        }
+        for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
+            if (dialect.hasUndetectedOrphan(key)) {
+                throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + key.child());
+            }
+        }
+    }
+
+    private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLException {
+        return dialect.getSession()
+                .hasRows("SELECT 1 FROM (SELECT 1 FROM " + table.getSqlName() + " LIMIT 1 OFFSET ?) t", rowCount);
+    }
+
+    /** Drops the indexes that the office process has created and that enforce nothing. */
+    private void dropIndexes(LocalTable table) throws SQLException {
+        for (LocalTable.LocalIndex index : table.indexes()) {
+            if (!index.unique() && index.name().startsWith(SqlText.OWN_PREFIX)) {
+                dialect.getSession().executeSql(index.formatDropStatement(table.name()));
+                indexStatements.add(index.formatCreateStatement(table.name()));
+            }
+        }
+    }
+}
