@@ -40,6 +40,7 @@ public final class Main {
                 DemoCommand.class,
                 InitCommand.class,
                 TokenCommand.class,
+                RelayCommand.class,
                 OfficeCommand.class,
                 StatusCommand.class,
                 WaitCommand.class,

@@ -174,7 +174,7 @@ public final class ChangeFeed implements AutoCloseable {
                 fromSource ? String.valueOf(failure.getMessage()) : "the relay cannot apply changes: " + failure;
         boolean repeated = message.equals(lastFailure);
         lastFailure = message;
-        if (failure instanceof SQLException error && Sessions.isConnectionFailure(error)) {
+        if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
             if (!repeated) {
                 LOG.warn("Reconnecting to the source: {}", message);
             }

@@ -97,7 +97,7 @@ final class JournalMaintainer implements AutoCloseable {
                     "SELECT slicerelay.rotate_journal(? * interval '1 millisecond')",
                     Math.min(MAX_ROTATION_INTERVAL_MILLIS, retention.toMillis() / 4));
         } catch (SQLException e) {
-            boolean expected = executor.isShutdown() || Retries.isConflict(e) || Sessions.isConnectionFailure(e);
+            boolean expected = executor.isShutdown() || Retries.isConflict(e) || Source.isConnectionFailure(e);
             LOG.atLevel(expected ? Level.DEBUG : Level.WARN)
                     .log("Journal maintenance failed and will be retried: {}", e.getMessage());
         }

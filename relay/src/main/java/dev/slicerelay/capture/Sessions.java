@@ -24,11 +24,6 @@ final class Sessions {
         }
     }
 
-    /** Returns whether {@code error} is a connection exception, or reports a server shutdown or start-up. */
-    static boolean isConnectionFailure(SQLException error) {
-        return String.valueOf(error.getSQLState()).matches("08...|57P..");
-    }
-
     /** Opens a connection whose next statement begins a repeatable-read transaction. */
     static Connection openSnapshotSession(Source source) throws SQLException {
         Connection connection = openSession(source, "SET default_transaction_isolation = 'repeatable read'");

@@ -27,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     private final Slices slices;
-    private final Schema schema;
+
     private final Lock readLock;
     private final Path directory;
     private final LedgerOptions options;
     private final BatchWindow window;
     private final MembershipLog log;
+    private volatile Schema schema;
 
     /** Receives the oldest horizons at which the key graph and the row images are still needed. */
     @FunctionalInterface
@@ -82,6 +83,11 @@ public final class Ledger {
 
     public Schema getSchema() {
         return schema;
+    }
+
+    /** Replaces the offices' schema with one that has the same tables, columns and foreign keys. */
+    public void setSchema(Schema schema) {
+        this.schema = schema;
     }
 
     public RowImages getImages() {

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +30,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the change feed to the store and the ledger, and offers them to the sessions of a {@link DeliveryHub}.
  *
- * <p>The capture thread owns the state, and calls {@link #close} too, because an unfinished batch holds the write lock. Any
- * thread may call the getters.
+ * <p>The capture thread owns the state, and holds the write lock from a batch's first write to its commit. Any
+ * thread may call the getters, and the other methods once the feed has stopped.
  */
 public final class Replica implements ChangeSink, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    static final String STORE_DIRECTORY = "store";
+    static final String LEDGER_DIRECTORY = "ledger";
 
     private final Path storeDirectory;
     private final Path ledgerDirectory;
@@ -45,6 +48,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
+    private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable Contents contents;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
@@ -54,11 +58,16 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public record Contents(Mirror mirror, Ledger ledger, Lock readLock) {}
 
     public Replica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
-        storeDirectory = directory.resolve("store");
-        ledgerDirectory = directory.resolve("ledger");
+        storeDirectory = directory.resolve(STORE_DIRECTORY);
+        ledgerDirectory = directory.resolve(LEDGER_DIRECTORY);
         this.hub = hub;
         this.options = options;
         this.checkpointInterval = checkpointInterval;
+    }
+
+    /** Sets the receiver of each position from which a restart can continue. It is called on the capture thread. */
+    void setCheckpointListener(Consumer<Position> listener) {
+        checkpointListener = listener;
     }
 
     /** Restores the last checkpoint of {@code definition} and returns its position, or {@link Position#NONE} without one. */
@@ -97,6 +106,16 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void replaceTable(int table) {
         lockMirror().replaceTable(table);
+    }
+
+    @Override
+    public void updateDefinition(Definition definition) {
+        Contents current = requireNonNull(contents);
+        if (!definition.getOfficeSchema().equals(current.ledger().getSchema())) {
+            hub.detachLedger("the schema has changed");
+            current.ledger().setSchema(definition.getOfficeSchema());
+            hub.attachLedger(current.ledger(), current.mirror().getRowCount());
+        }
     }
 
     @Override
@@ -208,6 +227,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     private void maintainStore(Contents current) {
         current.ledger().releaseHorizons(current.mirror()::releaseHorizons);
+        if (!getDurablePosition().equals(Position.NONE)) {
+            checkpointListener.accept(getDurablePosition());
+        }
         if (options.nanoClock().getAsLong() - nextCheckpointNanos >= 0 && checkpoint.isDone()) {
             startCheckpoint(current);
         }

@@ -79,6 +79,11 @@ public final class Source implements AutoCloseable {
         return connection;
     }
 
+    /** Returns whether {@code error} is a connection exception, or reports a server shutdown or start-up. */
+    public static boolean isConnectionFailure(SQLException error) {
+        return String.valueOf(error.getSQLState()).matches("08...|57P..");
+    }
+
     private SQLException createConnectionError(SQLException cause) {
         return new SQLException(
                 "cannot connect to the source " + url + ": " + cause.getMessage(), cause.getSQLState(), cause);

@@ -1,0 +1,170 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.admin.CommandHandler;
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.admin.StatePublisher;
+import dev.slicerelay.capture.ChangeFeed;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.delivery.DeliveryOptions;
+import dev.slicerelay.delivery.DeliveryRuntime;
+import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.transport.RelayServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running relay: wires the change feed, the replica, the sessions and the listeners, and stops them in order. */
+public final class RelayNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayNode.class);
+    private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(60);
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
+    private static final String SPILL_DIRECTORY = "spill";
+
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+    private final CountDownLatch terminated = new CountDownLatch(1);
+
+    private RelayNode() {}
+
+    /** Starts a relay. It waits for an unreachable source without limit, and fails if the source refuses it. */
+    public static RelayNode start(RelayOptions options) throws SQLException, IOException, InterruptedException {
+        RelayNode node = new RelayNode();
+        try {
+            node.addResource(DataDirectory.lock(
+                    options.dataDirectory(), Replica.STORE_DIRECTORY, Replica.LEDGER_DIRECTORY, SPILL_DIRECTORY));
+            Source source = node.addResource(Source.open(options.sourceUrl()));
+            node.startServices(options, source, node.addResource(startAuthenticator(source)));
+            return node;
+        } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    public void awaitTermination() throws InterruptedException {
+        terminated.await();
+    }
+
+    /** Hands the offices to other relays, writes a checkpoint and stops. Idempotent. */
+    @Override
+    public synchronized void close() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.removeLast().close();
+            } catch (Exception e) {
+                LOG.warn("Cannot stop a part of the relay: {}", e.toString());
+            }
+        }
+        terminated.countDown();
+    }
+
+    private void startServices(RelayOptions options, Source source, Authenticator authenticator) throws IOException {
+        Endpoint advertised = resolveAdvertisedAddress(options);
+        StatePublisher publisher = addResource(new StatePublisher(source, advertised));
+        DeliveryHub hub = new DeliveryHub(createRuntime(), DeliveryOptions.DEFAULT, publisher);
+        Replica replica = addResource(new Replica(
+                options.dataDirectory(),
+                hub,
+                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 1)),
+                Collections.min(List.of(
+                        MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
+        resources.add(replica::writeCheckpoint);
+        ChangeFeed feed = addResource(new ChangeFeed(
+                source,
+                replica,
+                new ChangeFeed.Options(
+                        advertised.toString(),
+                        options.journalRetention(),
+                        options.dataDirectory().resolve(SPILL_DIRECTORY))));
+        replica.setCheckpointListener(feed::setDurablePosition);
+        RelayOperations operations = new LocalOperations(source, replica, hub, feed::requestRebuild);
+        addResource(RelayServer.start(options.listen(), authenticator, hub, new CommandHandler(operations)));
+        startFeed(source, replica, feed);
+        publisher.start(operations);
+        LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
+    }
+
+    private static void startFeed(Source source, Replica replica, ChangeFeed feed) {
+        Definition definition;
+        try {
+            definition = Installation.readDefinition(source);
+        } catch (SQLException | ConfigurationException e) {
+            // The feed retries, and reports the cause to `status`.
+            LOG.info("Starting without a checkpoint: {}", e.getMessage());
+            feed.start(Position.NONE, 0);
+            return;
+        }
+        feed.start(replica.openCheckpoint(definition), definition.id());
+    }
+
+    private static Authenticator startAuthenticator(Source source) throws SQLException, InterruptedException {
+        for (boolean first = true; ; first = false) {
+            try {
+                Installation.requireInstalled(source);
+                return Authenticator.start(source);
+            } catch (SQLException e) {
+                if (!Source.isConnectionFailure(e)) {
+                    throw e;
+                }
+                if (first) {
+                    LOG.warn("Waiting for the source: {}", e.getMessage());
+                }
+                Thread.sleep(RECONNECT_DELAY);
+            }
+        }
+    }
+
+    private static Endpoint resolveAdvertisedAddress(RelayOptions options) throws UnknownHostException {
+        if (options.advertised() != null) {
+            return options.advertised();
+        }
+        return InetAddress.getByName(options.listen().host()).isAnyLocalAddress()
+                ? new Endpoint(
+                        InetAddress.getLocalHost().getHostName(),
+                        options.listen().port())
+                : options.listen();
+    }
+
+    private DeliveryRuntime createRuntime() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int backgroundThreadCount = Math.max(2, coreCount * 3 / 8);
+        return new DeliveryRuntime(
+                System::nanoTime,
+                new SecureRandom(),
+                createExecutor("live", Math.max(2, coreCount * 3 / 4)),
+                createExecutor("planning", backgroundThreadCount),
+                createExecutor("bulk", backgroundThreadCount),
+                createExecutor("audit", 2));
+    }
+
+    private Executor createExecutor(String name, int threadCount) {
+        ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+        resources.add(executor::shutdownNow);
+        return executor;
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+}

@@ -1,0 +1,69 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.capture.PinnedHorizon;
+import dev.slicerelay.ledger.Comparison;
+import dev.slicerelay.ledger.DifferenceReport;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.rules.SliceQuery;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Compares a relay's slice with the one that SQL computes at the source, at the same horizon. */
+final class SourceVerifier {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+    private SourceVerifier() {}
+
+    /** Returns the operations that would turn the source's slice into the relay's. */
+    static DifferenceReport compareSlice(Source source, Replica.Contents contents, String officeId)
+            throws SQLException {
+        Ledger ledger = contents.ledger();
+        // The earlier view keeps the pinned horizon in the ledger's window.
+        try (SliceView earlier = ledger.openView(officeId);
+                PinnedHorizon pinned = PinnedHorizon.open(source)) {
+            if (pinned.getDefinition().id() != contents.mirror().getDefinition().id()) {
+                throw new IllegalStateException("the rules or the schema changed during the verification; retry");
+            }
+            SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
+            awaitHorizon(ledger, pinned.getPosition().horizon());
+            try (SliceView later = ledger.openView(officeId);
+                    SliceView view = ledger.findView(pinned.getPosition().horizon(), earlier.getSlot())) {
+                if (view == null || later.getSlot() != earlier.getSlot()) {
+                    throw new IllegalStateException("a table was copied again, or office " + officeId
+                            + " was created or deleted, during the verification; retry");
+                }
+                DifferenceReport report = new DifferenceReport(view);
+                Comparison.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
+                return report;
+            }
+        }
+    }
+
+    private static void scanTable(PinnedHorizon pinned, SliceQuery query, int table, Consumer<Row> consumer) {
+        RowReader reader =
+                new RowReader(pinned.getDefinition().schema().getTable(table).columns());
+        try {
+            pinned.streamRows(table, query.getSelect(table), image -> consumer.accept(reader.wrap(image)));
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot read the slice at the source: " + e.getMessage(), e);
+        }
+    }
+
+    private static void awaitHorizon(Ledger ledger, long horizon) {
+        long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+        while (ledger.getHead().horizon() < horizon) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("the relay did not reach horizon " + horizon + " within "
+                        + CATCH_UP_TIMEOUT.toSeconds() + " s");
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+}
