@@ -21,13 +21,6 @@
       <artifactId>slicerelay-office</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- The compiler warns about the driver's annotations unless it can load them. -->
-    <dependency>
-      <groupId>org.checkerframework</groupId>
-      <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
-      <scope>provided</scope>
-    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

@@ -1,8 +1,7 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.relay.RelayNode;
-
 import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.relay.RelayNode;
 import dev.slicerelay.relay.RelayOptions;
 import java.nio.file.Path;
 import java.time.Duration;

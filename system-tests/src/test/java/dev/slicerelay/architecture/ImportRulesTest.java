@@ -1,0 +1,62 @@
+package dev.slicerelay.architecture;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ImportRulesTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("dev.slicerelay");
+
+    @Test
+    void importsFollowThePathOfAChange() {
+        String[] packages = Stream.of(
+                        "model",
+                        "protocol",
+                        "source",
+                        "rules",
+                        "capture",
+                        "store",
+                        "closure",
+                        "ledger",
+                        "delivery",
+                        "security",
+                        "transport",
+                        "admin",
+                        "console",
+                        "relay",
+                        "cli")
+                .map(name -> "dev.slicerelay." + name + "..")
+                .toArray(String[]::new);
+        for (int index = 0; index < packages.length - 1; index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(packages[index])
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(Arrays.copyOfRange(packages, index + 1, packages.length))
+                    .check(CLASSES);
+        }
+    }
+
+    @Test
+    void closureAndDeliveryUseNoSocketDatabaseOrSystemClock() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.slicerelay.closure..", "dev.slicerelay.delivery..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.sql..", "io.netty..")
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(CLASSES);
+    }
+}
