@@ -89,9 +89,7 @@ public final class Benchmark implements Callable<Integer> {
         if (!reassignment.isMissingNode()) {
             int clientCount = result.path("checksumOnlyOfficeCount").asInt();
             JsonNode seconds = reassignment.path("seconds");
-            reassignment
-                    .findValues(FloorVariant.BARE.getLabel())
-                    .forEach(floor -> output.println("office floor: " + floor.path("seconds") + " s"));
+            reassignment.findPath("floors").valueStream().mapToDouble(floor -> floor.path("seconds").asDouble()).min().ifPresent(floor -> output.println("office floor: " + floor + " s"));
             output.println("reassignment time: " + seconds.path("median") + " s (median; " + seconds.path("min")
                     + " to " + seconds.path("max")
                     + (clientCount == 0 ? ")" : "; " + clientCount + " offices are checksum-only clients)"));

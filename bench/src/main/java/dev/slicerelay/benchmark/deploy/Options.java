@@ -104,8 +104,8 @@ public final class Options {
             names = "--floors",
             paramLabel = "VARIANT",
             split = ",",
-            defaultValue = "bare",
-            description = "The floors to measure: bare, constrained. Default: ${DEFAULT-VALUE}.")
+            defaultValue = "bare,reindexing",
+            description = "The floors to measure: bare, reindexing, constrained. Default: ${DEFAULT-VALUE}.")
     private List<FloorVariant> floorVariants;
 
     @Option(names = "--no-floor", description = "Skips the office floor.")

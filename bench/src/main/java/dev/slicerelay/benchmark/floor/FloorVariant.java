@@ -2,11 +2,13 @@ package dev.slicerelay.benchmark.floor;
 
 import java.util.Locale;
 
-/** The SQLite settings of a floor measurement. Every variant commits with {@code synchronous = FULL} in WAL mode. */
+/** The loops whose fastest is the office floor. Each commits once, with {@code synchronous = FULL} in WAL mode. */
 public enum FloorVariant {
-    /** The office floor: no foreign key checks, and a page cache that holds the whole transaction. */
+    /** No foreign key checks, and a page cache that holds the whole transaction. */
     BARE("PRAGMA foreign_keys = OFF; PRAGMA cache_size = -131072"),
-    /** The same loop with foreign key checks, and a page cache that fits an office's memory limit. */
+    /** Drops and recreates the indexes of each table of which a large share changes, which needs no large cache. */
+    REINDEXING("PRAGMA foreign_keys = OFF; PRAGMA cache_size = -4096"),
+    /** The bare loop with foreign key checks, and a page cache that fits an office's memory limit. */
     CONSTRAINED("PRAGMA foreign_keys = ON; PRAGMA cache_size = -16384");
 
     private final String pragmas;

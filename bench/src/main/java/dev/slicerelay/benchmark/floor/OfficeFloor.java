@@ -32,12 +32,16 @@ public final class OfficeFloor {
 
     /** The rows that enter or leave one office, parents first. */
     private record Difference(Path file, boolean gains, List<TableRows> tables) {
-        void writeRows(Connection office, boolean inserts) throws SQLException {
+        void writeRows(Connection office, boolean inserts, FloorVariant variant) throws SQLException {
             for (TableRows table : inserts ? tables : tables.reversed()) {
+                List<String> indexDefinitions = variant == FloorVariant.REINDEXING ? table.dropIndexesIfLarge(office) : List.of();
                 if (inserts) {
                     table.insertRows(office);
                 } else {
                     table.deleteRows(office);
+                }
+                for (String definition : indexDefinitions) {
+                    executeSql(office, definition);
                 }
             }
             office.commit();
@@ -95,7 +99,7 @@ public final class OfficeFloor {
 
     private static void undoDifference(Difference difference) throws SQLException {
         try (Connection office = openConnection(difference.file(), UNTIMED_PRAGMAS)) {
-            difference.writeRows(office, !difference.gains());
+            difference.writeRows(office, !difference.gains(), FloorVariant.REINDEXING);
         }
     }
 
@@ -112,7 +116,7 @@ public final class OfficeFloor {
                 differences
                         .get(index)
                         .writeRows(
-                                connections.get(index), differences.get(index).gains());
+                                connections.get(index), differences.get(index).gains(), variant);
                 executeSql(connections.get(index), "PRAGMA shrink_memory");
             }));
         } finally {
@@ -143,7 +147,7 @@ public final class OfficeFloor {
         config.setGetGeneratedKeys(false);
         config.setOpenMode(SQLiteOpenMode.NOMUTEX);
         Connection connection = config.createConnection("jdbc:sqlite:" + file);
-        executeSql(connection, pragmas + "; PRAGMA temp_store = MEMORY");
+        executeSql(connection, pragmas);
         connection.setAutoCommit(false);
         return connection;
     }

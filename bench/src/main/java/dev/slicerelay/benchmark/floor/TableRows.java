@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** The rows of one table that a price list needs, in key order and as SQLite stores them. The first value is the key. */
 record TableRows(String table, List<Object[]> rows) {
-    private static final int ROWS_PER_STATEMENT = 128;
+    private static final int ROWS_PER_STATEMENT = 32;
 
     /** Reads the list, its prices and the catalog rows that they reference, parents first. */
     static List<TableRows> readClosure(Connection office, int listId) throws SQLException {
@@ -51,6 +51,21 @@ record TableRows(String table, List<Object[]> rows) {
                 rows.stream()
                         .filter(row -> !ids.contains(((Number) row[0]).longValue()))
                         .toList());
+    }
+
+    /** Drops the table's indexes if {@code rows} exceed half of its row count, and returns their definitions. */
+    List<String> dropIndexesIfLarge(Connection office) throws SQLException {
+        // The limit keeps the count's cost proportional to the change.
+        String countQuery = "SELECT count(*) FROM (SELECT 1 FROM " + table + " LIMIT " + 2 * rows.size() + ")";
+        if (Queries.queryRows(office, countQuery, row -> row.getInt(1)).getFirst() >= 2 * rows.size()) {
+            return List.of();
+        }
+        String indexes = " FROM sqlite_schema WHERE type = 'index' AND sql IS NOT NULL AND tbl_name = '" + table + "'";
+        List<String> definitions = Queries.queryStrings(office, "SELECT sql" + indexes);
+        for (String name : Queries.queryStrings(office, "SELECT name" + indexes)) {
+            Queries.execute(office, "DROP INDEX " + Queries.quoteIdentifier(name));
+        }
+        return definitions;
     }
 
     /** OR FAIL spares SQLite the statement journal of a multi-row insert. */

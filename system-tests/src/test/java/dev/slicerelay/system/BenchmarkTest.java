@@ -1,0 +1,47 @@
+package dev.slicerelay.system;
+
+import dev.slicerelay.benchmark.Benchmark;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Path;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Launcher;
+
+class BenchmarkTest {
+    @TempDir
+    Path outputDirectory;
+
+    @Test
+    void smokeProfileDeliversEveryChangeAndVerifiesEveryOffice() throws IOException {
+        StringWriter output = new StringWriter();
+
+        int exitStatus = Benchmark.createCommandLine().setOut(new PrintWriter(output)).execute("smoke", "--output-dir", outputDirectory.toString());
+
+        assertThat(exitStatus).isZero();
+        assertThat(output.toString().lines().toList().getLast()).startsWith("reassignment time: ");
+        JsonNode result = new ObjectMapper().readTree(outputDirectory.resolve("result.json").toFile());
+        assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(12);
+        assertThat(result.at("/scenarios/peak/lag/sampleCount").asLong()).isPositive();
+        assertThat(result.findValues("undeliveredCount")).allMatch(count -> count.asLong() == 0);
+        JsonNode lastMove = result.at("/scenarios/reassignment/moves/1");
+        assertThat(lastMove.at("/gainers/rowWriteCount").asLong()).isGreaterThan(8 * 3000);
+        assertThat(lastMove.at("/losers/rowWriteCount").asLong()).isGreaterThan(2 * 3000);
+        assertThat(lastMove.at("/floors/bare/rowWriteCount").asLong()).isGreaterThan(10 * 3000);
+    }
+
+    @Test
+    void unknownScenarioIsRefusedBeforeAnythingStarts() {
+        StringWriter errors = new StringWriter();
+
+        int exitStatus = Benchmark.createCommandLine().setErr(new PrintWriter(errors)).execute("smoke", "--scenarios", "peek");
+
+        assertThat(exitStatus).isEqualTo(2);
+        assertThat(errors.toString()).contains("unknown scenario peek");
+    }
+}
