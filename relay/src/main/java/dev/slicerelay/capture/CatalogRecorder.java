@@ -24,47 +24,46 @@ final class CatalogRecorder {
 
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
     static void recordCatalog(Source source, Duration retryTimeout) throws SQLException {
-        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
-            while (true) {
-                List<String> uncapturedTables = Retries.retryConflicts(retryTimeout, _ -> {
+        try (Connection snapshot = Sessions.openSnapshotSession(source);
+                Connection writer = source.openConnection()) {
+            Triggers triggers = new Triggers(writer, retryTimeout);
+            boolean recorded = false;
+            while (!recorded) {
+                recorded = Retries.retryConflicts(retryTimeout, _ -> {
                     snapshot.rollback();
-                    return appendState(snapshot);
+                    return appendState(snapshot, triggers);
                 });
-                snapshot.rollback();
-                if (uncapturedTables.isEmpty()) {
-                    return;
-                }
-                snapshot.setAutoCommit(true);
-                snapshot.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-                new Triggers(snapshot, retryTimeout).createTriggers(uncapturedTables);
-                snapshot.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-                snapshot.setAutoCommit(false);
             }
         }
     }
 
-    /** Returns the tables that need a trigger first, or an empty list once the state is stored. */
-    private static List<String> appendState(Connection snapshot) throws SQLException {
+    /** Returns false if it created triggers instead, which only a later snapshot sees. */
+    private static boolean appendState(Connection snapshot, Triggers triggers) throws SQLException {
         Installation.StoredRules rules = Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {
-            return List.of();
+            return true;
         }
         Compilation compilation = rules.compileRules(snapshot);
         long[] tableIds = Triggers.getTableIds(compilation.definition());
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds);
-        if (uncapturedTables.isEmpty()) {
-            Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
-            List<TableFingerprint> tables = new ArrayList<>();
-            for (long tableId : tableIds) {
-                tables.add(TableFingerprint.readFingerprint(
-                        snapshot,
-                        tableId,
-                        previous.flatMap(state -> state.findTable(tableId)).orElse(null)));
-            }
-            CatalogState state = new CatalogState(compilation.definition().id(), tables);
-            Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
+        if (!uncapturedTables.isEmpty()) {
+            snapshot.rollback();
+            triggers.createTriggers(uncapturedTables);
+            return false;
         }
-        return uncapturedTables;
+        Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
+        List<TableFingerprint> tables = new ArrayList<>();
+        for (long tableId : tableIds) {
+            tables.add(TableFingerprint.readFingerprint(
+                    snapshot,
+                    tableId,
+                    previous.flatMap(state -> state.findTable(tableId)).orElse(null)));
+        }
+        List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
+        CatalogState state = new CatalogState(compilation.definition().id(), tables);
+        Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
+        triggers.dropTriggers(unreachedTables);
+        return true;
     }
 }

@@ -139,19 +139,19 @@ public final class ChangeFeed implements AutoCloseable {
     private void followSource(Connection connection, FeedCursor current) throws SQLException, IOException {
         Confirmations confirmations = new Confirmations();
         String coveredSnapshot = "";
-        // A new connection may lead to a restored source, whose horizon of the same number is another one.
-        boolean positionVerified = false;
+        long verifiedEpoch = 0;
         while (!isClosed() && !rebuildRequested.get()) {
             long startNanos = System.nanoTime();
             Horizons.Poll poll = Horizons.pollSource(connection, coveredSnapshot, HORIZON_INTERVAL);
             coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
-            while (!positionVerified || current.getHorizonNumber() < poll.latestHorizon()) {
+            // A new epoch may be that of a restored source, whose horizon of the same number is another one.
+            while (poll.epoch() != verifiedEpoch || current.getHorizonNumber() < poll.latestHorizon()) {
                 maintainer.beginRead(current.getHorizonNumber());
                 current.advanceSink(connection);
                 if (current.needsRebuild()) {
                     return;
                 }
-                positionVerified = true;
+                verifiedEpoch = poll.epoch();
             }
             maintainer.finishRead(current.getHorizonNumber());
             if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {

@@ -20,7 +20,7 @@ public final class Installation {
 
     private Installation() {}
 
-    record StoredRules(String text, String bindings, long revision) {
+    record StoredRules(String text, String bindings) {
         Compilation compileRules(Connection connection) throws SQLException {
             return RulesCompiler.compile(connection, RulesFile.parse(text), bindings);
         }
@@ -91,8 +91,8 @@ public final class Installation {
         }
         return Sql.queryFirstRow(
                 connection,
-                "SELECT rules, bindings, rules_revision FROM slicerelay.installation WHERE rules IS NOT NULL",
-                row -> new StoredRules(row.getString(1), row.getString(2), row.getLong(3)));
+                "SELECT rules, bindings FROM slicerelay.installation WHERE rules IS NOT NULL",
+                row -> new StoredRules(row.getString(1), row.getString(2)));
     }
 
     static StoredRules readRules(Connection connection) throws SQLException {

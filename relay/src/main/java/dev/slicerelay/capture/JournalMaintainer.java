@@ -21,7 +21,7 @@ final class JournalMaintainer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JournalMaintainer.class);
     private static final long MAX_PERIOD_MILLIS = 5_000;
     private static final long MAX_ROTATION_INTERVAL_MILLIS = 30_000;
-    private static final long NO_LEASE = -1;
+    private static final long NO_LEASE = Long.MAX_VALUE;
 
     private final Source source;
     private final String readerName;
@@ -121,11 +121,10 @@ final class JournalMaintainer implements AutoCloseable {
     /** A relay that no longer checkpoints keeps only its unread records, and one that no longer reads keeps none. */
     private long chooseLeasedHorizon() {
         Progress durable = durableProgress;
-        if (durable != null && durable.isYoungerThan(retention)) {
-            return durable.horizon();
-        }
         Progress read = readProgress;
-        return read != null && (reading || read.isYoungerThan(retention)) ? read.horizon() : NO_LEASE;
+        return Math.min(
+                durable != null && durable.isYoungerThan(retention) ? durable.horizon() : NO_LEASE,
+                read != null && (reading || read.isYoungerThan(retention)) ? read.horizon() : NO_LEASE);
     }
 
     /** Leaves the lease in place, so that a restart within the retention resumes from the checkpoint. */

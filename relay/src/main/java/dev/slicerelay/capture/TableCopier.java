@@ -69,6 +69,20 @@ final class TableCopier {
     /** Copies the scheduled relations on the calling thread. */
     void copySerially(BlockConsumer consumer) throws SQLException {
         copyRanges(pinned.getConnection(), consumer);
+        requireUnchangedTypes();
+    }
+
+    /** Output functions read the latest enum labels and composite types, whatever the snapshot is. */
+    private void requireUnchangedTypes() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            for (TableFingerprint table : pinned.getCatalogState().tables()) {
+                if (!table.typeVersions().isEmpty()
+                        && !TableFingerprint.readTypeVersions(connection, table.id())
+                                .containsAll(table.typeVersions())) {
+                    throw Retries.createConflict("a column's type was altered during a table copy");
+                }
+            }
+        }
     }
 
     /** Copies the scheduled relations on several threads, all of which have ended when this method returns. */
@@ -93,10 +107,11 @@ final class TableCopier {
                     return true;
                 }));
             }
-            copySerially(consumer);
+            copyRanges(pinned.getConnection(), consumer);
             for (Future<?> worker : workers) {
                 worker.get();
             }
+            requireUnchangedTypes();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof SQLException cause) {
                 throw new SQLException(cause.getMessage(), cause.getSQLState(), e);

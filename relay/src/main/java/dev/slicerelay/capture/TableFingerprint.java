@@ -40,8 +40,7 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
                         tableId)
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-        Set<String> typeVersions =
-                Set.copyOf(Sql.queryRows(connection, READ_TYPE_VERSIONS, row -> row.getString(1), tableId));
+        Set<String> typeVersions = readTypeVersions(connection, tableId);
         long firstReliableXid = previous == null ? 0 : previous.firstReliableXid;
         if (previous != null && !typeVersions.containsAll(previous.typeVersions)) {
             firstReliableXid = Sql.queryRows(
@@ -49,6 +48,10 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
                     .getFirst();
         }
         return new TableFingerprint(tableId, leaves, typeVersions, firstReliableXid);
+    }
+
+    static Set<String> readTypeVersions(Connection connection, long tableId) throws SQLException {
+        return Set.copyOf(Sql.queryRows(connection, READ_TYPE_VERSIONS, row -> row.getString(1), tableId));
     }
 
     /** Returns whether the journal explains every change to the leaves of {@code earlier}. Leaves may have been added. */

@@ -19,6 +19,8 @@ final class Triggers {
     private static final int LOCK_TIMEOUT_STEP_MILLIS = 25;
     private static final int MAX_LOCK_TIMEOUT_MILLIS = 250;
     private static final int ATTEMPTS_PER_LOG_MESSAGE = 10;
+    private static final String OTHER_TABLES =
+            "SELECT DISTINCT relation::regclass::text FROM slicerelay.capture_trigger WHERE NOT cloned AND relation <> ALL (?::oid[])";
 
     private final Connection connection;
     private final Duration retryTimeout;
@@ -43,9 +45,15 @@ final class Triggers {
 
     /** Returns the SQL names of the tables that have a trigger and are not among {@code tableIds}. */
     static List<String> findOtherCapturedTables(Connection connection, long[] tableIds) throws SQLException {
+        return Sql.queryRows(connection, OTHER_TABLES, row -> row.getString(1), (Object) tableIds);
+    }
+
+    /** As {@link #findOtherCapturedTables}, without the tables that a concurrent {@code init} is preparing for new rules. */
+    static List<String> findUnreachedTables(Connection connection, long[] tableIds) throws SQLException {
         return Sql.queryRows(
                 connection,
-                "SELECT DISTINCT relation::regclass::text FROM slicerelay.capture_trigger WHERE NOT cloned AND relation <> ALL (?::oid[])",
+                OTHER_TABLES
+                        + " AND relation = ANY ((SELECT relations FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1)::oid[])",
                 row -> row.getString(1),
                 (Object) tableIds);
     }

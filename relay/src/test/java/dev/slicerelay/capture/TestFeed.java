@@ -98,7 +98,7 @@ final class TestFeed implements AutoCloseable {
         String columns = table.columns().stream()
                 .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining(","));
-        try (Connection connection = source.getConnection()) {
+        try (Connection connection = source.openConnection()) {
             String name = Sql.queryRows(
                             connection, "SELECT ?::oid::regclass::text", row -> row.getString(1), table.id())
                     .getFirst();

@@ -1,0 +1,226 @@
+package dev.slicerelay.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes of the catalog, and row changes that fire no trigger. */
+class CatalogChangeTest {
+    private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
+            CREATE TYPE grade AS ENUM ('low', 'high');
+            CREATE TYPE size AS (width integer);
+            CREATE TABLE brand (id integer PRIMARY KEY);
+            CREATE TABLE product (id integer PRIMARY KEY, code text UNIQUE, grades grade[], size size);
+            CREATE TABLE price (id integer PRIMARY KEY, note text, amount integer, product_id integer REFERENCES product);
+            CREATE TABLE sale (id integer PRIMARY KEY, note text) PARTITION BY RANGE (id);
+            CREATE TABLE sale_0 PARTITION OF sale FOR VALUES FROM (0) TO (10);
+            CREATE TABLE sale_1 PARTITION OF sale FOR VALUES FROM (10) TO (20);
+            INSERT INTO brand VALUES (10), (20);
+            INSERT INTO product VALUES (1, 'p', '{low}', '(1)');
+            INSERT INTO price VALUES (1, 'a', 10, 1), (2, 'b', 20, 1);
+            INSERT INTO sale VALUES (1, 'a'), (2, 'b'), (11, 'c');""");
+
+    private TestFeed feed;
+
+    @BeforeEach
+    void startFeed() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("price", "sale"));
+        feed = TestFeed.start(database);
+    }
+
+    @AfterEach
+    void closeFeed() {
+        feed.close();
+    }
+
+    private void assertChange(String sql, String... expectedCopies) {
+        database.execute(sql);
+        feed.assertCopies(expectedCopies);
+    }
+
+    @Test
+    void deliversTruncateWithItsTransaction() {
+        assertChange(
+                "TRUNCATE price; INSERT INTO price VALUES (7, 'x', 1, 1), (8, 'y', 2, 1); DELETE FROM sale WHERE id = 1",
+                "price");
+        assertThat(feed.sink.getCommits().stream()
+                        .map(RecordingSink.Commit::tables)
+                        .distinct())
+                .hasSize(2);
+        assertChange("TRUNCATE sale_1", "sale");
+    }
+
+    @Test
+    void routineMaintenanceCopiesNothing() {
+        for (String statement : List.of(
+                "VACUUM FREEZE",
+                "ANALYZE",
+                "CREATE INDEX ON price (amount)",
+                "CREATE INDEX CONCURRENTLY ON price (note)",
+                "REINDEX TABLE price",
+                "GRANT SELECT (note) ON price TO PUBLIC",
+                "ALTER TABLE price ALTER note SET DEFAULT 'x'",
+                "ALTER TABLE price SET (fillfactor = 50)",
+                "ALTER TYPE grade ADD VALUE 'top'",
+                "CREATE TABLE unrelated (id integer)",
+                "BEGIN; TRUNCATE price; ROLLBACK")) {
+            database.execute(statement);
+            assertChange("UPDATE price SET amount = amount + 1");
+        }
+        List<Long> horizons = feed.sink.getCommits().stream()
+                .map(commit -> commit.position().horizon())
+                .toList();
+        assertThat(horizons)
+                .isEqualTo(LongStream.rangeClosed(horizons.getFirst(), horizons.getLast())
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void announcesDroppedUniqueKey() {
+        assertThat(feed.sink.getDefinition().schema().tables())
+                .anyMatch(table -> !table.uniqueKeys().isEmpty());
+        assertChange("ALTER TABLE product DROP CONSTRAINT product_code_key");
+        assertThat(feed.sink.getDefinition().schema().tables())
+                .allMatch(table -> table.uniqueKeys().isEmpty());
+    }
+
+    @Test
+    void followsPartitions() {
+        assertChange("UPDATE sale SET id = 12 WHERE id = 2; INSERT INTO sale_0 VALUES (3, 'direct')");
+        assertChange("""
+                CREATE TABLE sale_2 (note text, dropped integer, id integer NOT NULL);
+                ALTER TABLE sale_2 DROP dropped;
+                INSERT INTO sale_2 VALUES ('filled', 21);
+                ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (20) TO (30);
+                UPDATE sale SET id = 22 WHERE id = 1""");
+        assertChange("UPDATE sale SET note = note || '!'");
+        assertChange("""
+                CREATE TABLE sale_3 PARTITION OF sale DEFAULT PARTITION BY HASH (id);
+                CREATE TABLE sale_3_0 PARTITION OF sale_3 FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+                INSERT INTO sale VALUES (99, 'nested')""");
+        assertChange("ALTER TABLE sale DETACH PARTITION sale_3", "sale");
+        assertChange("""
+                ALTER TABLE sale DETACH PARTITION sale_0; UPDATE sale_0 SET note = 'detached';
+                ALTER TABLE sale ATTACH PARTITION sale_0 FOR VALUES FROM (0) TO (10)""", "sale");
+        assertChange("ALTER TABLE sale DETACH PARTITION sale_1 CONCURRENTLY", "sale");
+        assertChange("UPDATE sale_1 SET note = 'ignored'; DROP TABLE sale_2", "sale");
+        assertThat(feed.getRows("sale")).containsExactly("3|detached");
+    }
+
+    @Test
+    void followsColumnChanges() {
+        for (String statement : List.of(
+                "ADD extra integer DEFAULT 5", "DROP note", "RENAME id TO price_id", "ALTER amount TYPE bigint")) {
+            assertChange(
+                    "UPDATE price SET amount = 1; ALTER TABLE price " + statement
+                            + "; UPDATE sale SET note = note || '.'",
+                    "rebuild");
+            assertChange("UPDATE price SET amount = 2");
+        }
+        assertChange("ALTER TABLE price ALTER amount TYPE bigint USING amount * 100", "price");
+        assertChange(
+                "UPDATE price SET amount = 3; ALTER TABLE price ADD temporary text; UPDATE price SET amount = 4; ALTER TABLE price DROP temporary",
+                "price");
+        assertChange("ALTER TABLE price ADD span interval", "rebuild");
+        assertChange("SET IntervalStyle = iso_8601; UPDATE price SET span = '1 day'");
+        assertChange(
+                "CREATE SCHEMA \"Other\"; ALTER TABLE price RENAME TO \"Ta?ri'ff\"; ALTER TABLE \"Ta?ri'ff\" SET SCHEMA \"Other\"",
+                "rebuild");
+        assertThat(feed.getRows("Ta?ri'ff")).containsExactly("1|4|1|5|1 day", "2|4|1|5|1 day");
+    }
+
+    @Test
+    void repairsDisabledAndDroppedTriggers() {
+        assertChange(
+                "ALTER TABLE price DISABLE TRIGGER USER; UPDATE price SET amount = 1; ALTER TABLE price ENABLE TRIGGER USER",
+                "price");
+        assertChange("ALTER TABLE sale_1 DISABLE TRIGGER USER; UPDATE sale SET note = 'disabled'", "sale");
+        String name = database.queryRows(
+                        "SELECT name FROM slicerelay.capture_trigger WHERE relation = 'price'::regclass")
+                .getFirst();
+        assertChange(
+                "ALTER TABLE price DISABLE TRIGGER USER; UPDATE price SET amount = 2; ALTER TABLE price ENABLE ALWAYS TRIGGER "
+                        + name,
+                "price");
+        assertChange("DROP TRIGGER " + name + " ON price; DELETE FROM price WHERE id = 1", "price");
+        assertChange("UPDATE price SET amount = 3; UPDATE sale SET note = 'enabled'");
+    }
+
+    @Test
+    void capturesTablesThatForeignKeysReach() {
+        assertChange("ALTER TABLE price ADD CONSTRAINT brand_key FOREIGN KEY (amount) REFERENCES brand", "rebuild");
+        assertChange("INSERT INTO brand VALUES (30)");
+        assertThat(feed.getRows("brand")).containsExactly("10", "20", "30");
+        assertChange("ALTER TABLE price DROP CONSTRAINT brand_key", "rebuild");
+        assertThat(feed.getRows("brand")).isEmpty();
+        assertThat(database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass"))
+                .isEmpty();
+    }
+
+    @Test
+    void followsAlteredTypes() throws SQLException {
+        assertChange("ALTER TYPE size ADD ATTRIBUTE height integer", "product");
+        try (Connection writer = database.connect()) {
+            writer.setAutoCommit(false);
+            Sql.executeUpdate(writer, "INSERT INTO product VALUES (2, 'q', '{low}', NULL)");
+            assertChange("ALTER TYPE grade RENAME VALUE 'low' TO 'basic'", "product");
+            writer.commit();
+        }
+        feed.assertCopies("product");
+        assertChange("UPDATE product SET code = code || '!'");
+    }
+
+    @Test
+    void findsChangesMadeWhileStopped() {
+        feed.stopFeed();
+        database.execute("TRUNCATE price; UPDATE sale SET note = 'stopped'");
+        feed.resumeFeed();
+        feed.assertCopies("price");
+        feed.stopFeed();
+        database.execute("ALTER TABLE sale ADD extra integer DEFAULT 1");
+        feed.resumeFeed();
+        feed.assertCopies("rebuild");
+    }
+
+    @Test
+    void blocksWhileRowLevelSecurityHidesRows() throws SQLException {
+        database.execute(
+                "ALTER TABLE price ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY first ON price USING (id = 1)");
+        assertThat(feed.awaitBlockedReason()).contains("price", "row-level security", "BYPASSRLS");
+        assertThat(SourceStatus.read(feed.source).blockedReason()).isEqualTo(feed.awaitBlockedReason());
+        assertThat(feed.getRows("price")).hasSize(2);
+        assertChange("UPDATE price SET amount = 0; ALTER TABLE price NO FORCE ROW LEVEL SECURITY");
+    }
+
+    @Test
+    void blocksUntilInvalidatedRulesAreReplaced() throws SQLException {
+        database.execute("DROP TABLE sale; DELETE FROM price");
+        assertThat(feed.awaitBlockedReason()).contains("sale", "line 4");
+        assertThat(feed.getRows("price")).hasSize(2);
+        TestFeed.installRules(database, TestFeed.formatRules("price"));
+        feed.assertCopies("rebuild");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STORED, 150000", "VIRTUAL, 180000"})
+    void capturesGeneratedColumns(String kind, int minimumVersion) {
+        assumeTrue(database.queryLong("SHOW server_version_num") >= minimumVersion);
+        assertChange("ALTER TABLE sale ADD third numeric(6, 2) GENERATED ALWAYS AS (10.0 / id) " + kind, "rebuild");
+        assertChange(
+                "UPDATE sale SET id = 3 WHERE id = 1; DELETE FROM sale WHERE id = 2; INSERT INTO sale VALUES (4, NULL)");
+        assertThat(feed.getRows("sale")).contains("3|a|3.33");
+    }
+}

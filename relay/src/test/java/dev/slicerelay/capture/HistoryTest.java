@@ -1,0 +1,124 @@
+package dev.slicerelay.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** Crashes and restores of the source. */
+class HistoryTest {
+    private static Database createSource(PostgresServer server) throws SQLException {
+        Database database = TestFeed.createDatabase(server, "CREATE TABLE item (id integer PRIMARY KEY)");
+        TestFeed.installRules(database, TestFeed.formatRules("item"));
+        return database;
+    }
+
+    private static Position insertItem(Database database, TestFeed feed, int id) {
+        database.execute("INSERT INTO item VALUES (" + id + ")");
+        feed.assertExact();
+        return feed.sink.getPosition();
+    }
+
+    @Test
+    void crashContinuesHistory() throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                Position before = insertItem(database, feed, 1);
+                server.crash();
+                server.restart();
+                Position after = insertItem(database, feed, 2);
+                feed.assertCopies();
+                assertThat(List.of(before, after)).allMatch(feed.sink.getHistory()::containsPosition);
+            }
+        }
+    }
+
+    @Test
+    void physicalRestoreExcludesLostPositions(@TempDir Path directory) throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                Position saved = insertItem(database, feed, 1);
+                copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+                Position lost = insertItem(database, feed, 2);
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                for (int id = 10; id < 15; id++) {
+                    insertItem(database, feed, id);
+                }
+                feed.assertCopies("rebuild");
+                assertThat(feed.sink.getPosition().horizon()).isGreaterThan(lost.horizon());
+                History history = feed.sink.getHistory();
+                assertThat(history.containsPosition(saved)).isTrue();
+                assertThat(history.containsPosition(lost)).isFalse();
+                assertThat(history.supersedesPosition(lost)).isFalse();
+                new Installer(feed.source).acceptHistory();
+                feed.assertCopies();
+                assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
+            }
+        }
+    }
+
+    private static void copyWhileStopped(PostgresServer server, Path from, Path to) {
+        server.stop();
+        FileTrees.deleteTree(to);
+        CommandResult.run(List.of("cp", "-a", from.toString(), to.toString())).requireSuccess();
+        server.restart();
+    }
+
+    @Test
+    void logicalRestoreBlocksUntilAccepted() throws Exception {
+        Database original = createSource(PostgresServer.getShared());
+        // The new cluster's transaction ids must be lower than those in the restored snapshots.
+        original.execute("DO 'BEGIN FOR i IN 1..5000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END'");
+        try (PostgresServer server = PostgresServer.start();
+                TestFeed originalFeed = TestFeed.start(original)) {
+            insertItem(original, originalFeed, 1);
+            Database restored = createSource(server);
+            copyAllTables(original, restored);
+            Position lost = insertItem(original, originalFeed, 2);
+            restored.execute("INSERT INTO item VALUES (3)");
+            try (TestFeed feed = new TestFeed(restored, Duration.ofHours(1))) {
+                assertThat(feed.awaitBlockedReason()).contains("slicerelay accept-history");
+                assertThat(SourceStatus.read(feed.source).blockedReason()).contains("slicerelay accept-history");
+                assertThat(feed.sink.getCommits()).isEmpty();
+                new Installer(feed.source).acceptHistory();
+                feed.assertCopies("rebuild");
+                assertThat(restored.queryRows("TABLE slicerelay.journal")).isEmpty();
+                insertItem(restored, feed, 4);
+                assertThat(feed.getRows("item")).containsExactly("1", "3", "4");
+                assertThat(feed.sink.getHistory().containsPosition(lost)).isFalse();
+                assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
+            }
+        }
+    }
+
+    /** Does the data phase of a dump and restore. The embedded PostgreSQL has no pg_dump. */
+    private static void copyAllTables(Database from, Database to) throws SQLException, IOException {
+        try (Connection input = from.connect();
+                Connection output = to.connect()) {
+            for (String table : from.queryRows("SELECT relid::regclass FROM pg_stat_user_tables ORDER BY schemaname")) {
+                StringWriter rows = new StringWriter();
+                input.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + table + " TO STDOUT", rows);
+                to.execute("TRUNCATE " + table);
+                output.unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY " + table + " FROM STDIN", new StringReader(rows.toString()));
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.slicerelay.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+class InstallerTest {
+    private static final String OBJECT_COUNT = """
+            SELECT (SELECT count(*) FROM pg_namespace WHERE nspname = 'slicerelay') + (SELECT count(*) FROM pg_trigger)""";
+
+    private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
+            CREATE TABLE unit (id integer PRIMARY KEY, secret text, name text); INSERT INTO unit VALUES (1, 's', 'a'), (2, 's', 'b');
+            CREATE TABLE tax (id integer PRIMARY KEY); INSERT INTO tax VALUES (1);""");
+
+    @Test
+    void invalidRulesChangeNothing() {
+        assertThatThrownBy(() -> TestFeed.installRules(database, TestFeed.formatRules("unti")))
+                .isInstanceOf(ConfigurationException.class);
+        assertThat(database.queryLong(OBJECT_COUNT)).isZero();
+    }
+
+    @Test
+    void leavesForeignSchemaOfTheSameName() throws SQLException {
+        database.execute("CREATE SCHEMA slicerelay");
+        assertThatThrownBy(() -> TestFeed.installRules(database, TestFeed.formatRules("unit")))
+                .hasMessageContaining("rename or drop it");
+        try (Source source = Source.open(database.jdbcUrl())) {
+            assertThat(new Installer(source).uninstall()).isFalse();
+        }
+        assertThat(database.queryLong(OBJECT_COUNT)).isOne();
+    }
+
+    @Test
+    void changesRulesOnlineAndUninstalls() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("tax"));
+        try (TestFeed feed = TestFeed.start(database)) {
+            Position position = feed.sink.getPosition();
+            TestFeed.installRules(database, TestFeed.formatRules("tax"));
+            feed.assertCopies();
+            assertThat(feed.sink.getPosition()).isEqualTo(position);
+
+            TestFeed.installRules(
+                    database, TestFeed.formatRules("unit") + "tables: {unit: {exclude_columns: [secret]}}");
+            feed.assertCopies("rebuild");
+            assertThat(database.queryRows("SELECT tgrelid::regclass FROM pg_trigger"))
+                    .containsExactlyInAnyOrder("branch", "unit");
+            database.execute("ALTER TABLE unit RENAME secret TO cost; UPDATE unit SET name = 'c'");
+            feed.assertCopies();
+            assertThat(feed.getRows("unit")).containsExactly("1|c", "2|c");
+
+            assertThat(new Installer(feed.source).uninstall()).isTrue();
+            assertThat(database.queryLong(OBJECT_COUNT)).isZero();
+            TestFeed.waitUntil(() -> feed.awaitBlockedReason().contains("slicerelay init"));
+            database.execute("DELETE FROM unit WHERE id = 1");
+            TestFeed.installRules(database, TestFeed.formatRules("unit") + "tables: {unit: {exclude_columns: [cost]}}");
+            feed.assertCopies("rebuild");
+        }
+    }
+
+    @Test
+    void writersProceedWhileInstallationWaitsForLock() throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection writer = database.connect()) {
+            writer.setAutoCommit(false);
+            Sql.executeUpdate(writer, "UPDATE unit SET name = 'open' WHERE id = 1");
+            Future<?> installation = executor.submit(() -> {
+                TestFeed.installRules(database, TestFeed.formatRules("unit"));
+                return true;
+            });
+            TestFeed.waitUntil(() -> database.queryLong(
+                            "SELECT count(*) FROM pg_locks WHERE relation = 'unit'::regclass AND NOT granted")
+                    > 0);
+            database.execute("SET lock_timeout = '20s'; UPDATE unit SET name = 'concurrent' WHERE id = 2");
+            assertThat(installation).isNotDone();
+            writer.commit();
+            installation.get();
+        }
+        try (TestFeed feed = TestFeed.start(database)) {
+            assertThat(feed.getRows("unit")).containsExactly("1|s|open", "2|s|concurrent");
+        }
+    }
+}

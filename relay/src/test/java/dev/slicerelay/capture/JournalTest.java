@@ -1,0 +1,161 @@
+package dev.slicerelay.capture;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Horizons, their retention and the status that they give. */
+class JournalTest {
+    private final Database database = TestFeed.createDatabase(
+            PostgresServer.getShared(),
+            "CREATE TABLE item (id integer PRIMARY KEY, version integer); INSERT INTO item VALUES (1, 0)");
+
+    @BeforeEach
+    void installRules() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("item"));
+    }
+
+    private void awaitEmptyJournal(TestFeed feed) {
+        TestFeed.waitUntil(() -> {
+            feed.markDurable();
+            return database.queryLong("SELECT count(*) FROM slicerelay.journal") == 0;
+        });
+    }
+
+    @Test
+    void stoppedReaderPinsJournalUntilItsLeaseExpires() {
+        try (TestFeed stopped = TestFeed.start(database);
+                TestFeed live = new TestFeed(database, Duration.ofSeconds(1))) {
+            stopped.stopFeed();
+            database.execute("UPDATE item SET version = 1");
+            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.installation") == 1);
+            database.execute("INSERT INTO item VALUES (2, 0)");
+            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.installation") == 2);
+            stopped.resumeFeed();
+            stopped.assertCopies();
+
+            stopped.stopFeed();
+            database.execute(
+                    "UPDATE item SET version = 2; UPDATE slicerelay.journal_lease SET expires_at = now() WHERE expires_at > now() + '1 minute'");
+            awaitEmptyJournal(live);
+            assertThat(database.queryLong("SELECT count(*) FROM slicerelay.horizon"))
+                    .isOne();
+            stopped.resumeFeed();
+            stopped.assertCopies("rebuild");
+        }
+    }
+
+    @Test
+    void readOfTruncatedBatchIsRefused(@TempDir Path directory) throws SQLException {
+        try (Source source = Source.open(database.jdbcUrl());
+                Connection connection = source.openConnection()) {
+            database.execute("UPDATE item SET version = 1");
+            List<Horizon> horizons = Horizons.readRange(
+                    connection, 1, Horizons.appendHorizon(source).horizon());
+            JournalReader reader = new JournalReader(
+                    source,
+                    Installation.readDefinition(source).schema(),
+                    CatalogState.findLatestState(connection).orElseThrow(),
+                    directory);
+            try (TestFeed live = new TestFeed(database, Duration.ofSeconds(1))) {
+                awaitEmptyJournal(live);
+            }
+            List<Batch> batches = new ArrayList<>();
+            assertThatThrownBy(() -> reader.readBatches(connection, horizons, new BitSet(), batches::add))
+                    .isInstanceOf(JournalReader.JournalGapException.class);
+            assertThat(batches).isEmpty();
+        }
+    }
+
+    @Test
+    void uncapturedWritesCreateNoHorizon() {
+        try (TestFeed feed = TestFeed.start(database)) {
+            Position position = feed.sink.getPosition();
+            database.execute("CREATE TABLE unrelated AS SELECT 1");
+            database.execute("BEGIN; UPDATE item SET version = 1; ROLLBACK");
+            feed.assertCopies();
+            assertThat(database.queryLong("SELECT max(number) FROM slicerelay.horizon"))
+                    .isEqualTo(position.horizon());
+        }
+    }
+
+    @Test
+    void rebuildsAfterSinkFailure() {
+        try (TestFeed feed = TestFeed.start(database)) {
+            feed.sink.setCommitHook(() -> {
+                throw new IllegalStateException("disk is full");
+            });
+            database.execute("UPDATE item SET version = 1");
+            assertThat(feed.awaitBlockedReason()).contains("disk is full");
+            feed.sink.setCommitHook(() -> {});
+            feed.assertExact();
+            assertThat(feed.sink.drainCopies()).containsOnly("rebuild");
+        }
+    }
+
+    @Test
+    void pinnedHorizonHasTheRowsThatFeedsCommitThere() throws SQLException {
+        try (TestFeed feed = TestFeed.start(database)) {
+            database.execute("UPDATE item SET version = 1");
+            try (PinnedHorizon pinned = PinnedHorizon.open(feed.source)) {
+                database.execute("UPDATE item SET version = 2");
+                feed.assertCopies();
+                RowReader reader = new RowReader(
+                        pinned.getDefinition().schema().getTable(0).columns());
+                List<Long> versions = new ArrayList<>();
+                pinned.streamRows(
+                        0,
+                        "TABLE public.item",
+                        image -> versions.add(reader.wrap(image).getLong(1)));
+                assertThat(versions).containsExactly(1L);
+                assertThat(feed.sink.getCommits())
+                        .filteredOn(commit -> commit.position().equals(pinned.getPosition()))
+                        .flatMap(commit -> commit.getRows("item"))
+                        .containsExactly("1|1");
+                assertThatThrownBy(() -> database.execute("SET lock_timeout = 10; TRUNCATE item"))
+                        .hasMessageContaining("lock timeout");
+            }
+        }
+    }
+
+    @Test
+    void statusNeedsNoRelay() throws SQLException {
+        try (Source source = Source.open(database.jdbcUrl());
+                Connection writer = database.connect()) {
+            SourceStatus empty = SourceStatus.read(source);
+            assertThat(empty.pendingChanges()).isFalse();
+            assertThat(empty.journalAge()).isZero();
+            database.execute("INSERT INTO item SELECT generate_series(2, 1000), 0");
+            writer.setAutoCommit(false);
+            int pid = Sql.queryRows(
+                            writer, "DELETE FROM item WHERE id = 1 RETURNING pg_backend_pid()", row -> row.getInt(1))
+                    .getFirst();
+            SourceStatus status = SourceStatus.read(source);
+            assertThat(status.pendingChanges()).isTrue();
+            assertThat(status.journalBytes()).isGreaterThan(empty.journalBytes());
+            assertThat(status.journalAge()).isPositive();
+            assertThat(requireNonNull(status.oldestTransaction()).pid()).isEqualTo(pid);
+            assertThat(status.blockedReason()).isNull();
+            assertThat(Horizons.appendHorizon(source).horizon())
+                    .isEqualTo(status.latestHorizon().horizon() + 1);
+            assertThat(SourceStatus.read(source).pendingChanges()).isFalse();
+        }
+    }
+}
