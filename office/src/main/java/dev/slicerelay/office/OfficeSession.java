@@ -51,6 +51,11 @@ public final class OfficeSession implements AutoCloseable {
     private long lastMessageMillis;
     private long lastChunkMillis;
     private boolean retrying;
+
+    /** True from the start of an inspection until the first commit after its end, which contains any repair. */
+    private boolean mayAwaitRepair;
+
+    private boolean auditInterrupted;
     private long nextReportMillis;
     private long nextRetryMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
@@ -144,6 +149,7 @@ public final class OfficeSession implements AutoCloseable {
         welcomed = null;
         reception = null;
         cancelStreaming();
+        auditInterrupted |= mayAwaitRepair;
         endInspection();
         if (transfer != null && transfer.id() == 0) {
             discardTransfer();
@@ -294,6 +300,7 @@ public final class OfficeSession implements AutoCloseable {
                 environment.wallClock().instant());
         discardTransfer();
         error = "";
+        mayAwaitRepair = inspector != null;
         listener.onApplied(delivery);
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
@@ -311,6 +318,8 @@ public final class OfficeSession implements AutoCloseable {
         if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
             endInspection();
             cancelStreaming();
+            mayAwaitRepair = true;
+            auditInterrupted = false;
             Welcomed connection = requireWelcomed();
             inspector = new Inspector(
                     request.inspectionId(),
@@ -366,7 +375,7 @@ public final class OfficeSession implements AutoCloseable {
                 stored.parkedCount(),
                 stored.heldCount(),
                 stored.retainedCount(),
-                stored.auditRequested(),
+                stored.auditRequested() || auditInterrupted,
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
     }
 

@@ -139,11 +139,10 @@ final class Auditor {
         }
         audit = null;
         current.view().close();
-        current.inspection().sendEnd();
         DifferenceReport report = current.report();
         AuditResult result = new AuditResult(current.comparison().getRemoteRowCount(), report);
-        if (report.getDifferenceCount() > 0
-                && (activeRequests.isEmpty() || activeRequests.stream().anyMatch(Request::repair))) {
+        // An operator's audit clears the office's request like any other, so it must lead to a repair too.
+        if (report.getDifferenceCount() > 0) {
             LOG.warn(
                     "Office {} differs from its slice in {} rows of tables {}; repairing",
                     context.officeId(),
@@ -153,8 +152,13 @@ final class Auditor {
                             .distinct()
                             .toList());
             unrepairedResult = result;
+            // The repair's inspection ends this one. An office that disconnects before then requests a new audit.
             requestRepair.run();
+            if (activeRequests.stream().noneMatch(Request::repair)) {
+                completeRequests(result);
+            }
         } else {
+            current.inspection().sendEnd();
             completeRequests(result);
         }
     }

@@ -92,11 +92,12 @@ final class DeliveryLoop {
         reconciliationRequired = reconcile;
         awaitWork(inherited, previous -> {
             if (previous instanceof Work.Sending(Transfer transfer, var _)
-                    && transfer.getId() != 0
+                    && transfer.isResumableBy(hello)
                     && canContinue(transfer.getGeneration(), transfer.getFrom())) {
                 beginTransfer(transfer, hello.transferId() == transfer.getId() ? hello.spooledChunkCount() : 0);
                 continueTransfer(transfer);
             } else if (previous instanceof Work.Comparing(Reconciliation reconciliation)
+                    && !position.equals(Position.NONE)
                     && canContinue(reconciliation.getGeneration(), reconciliation.getFrom())) {
                 continueWork(previous);
             } else {
@@ -192,14 +193,14 @@ final class DeliveryLoop {
         auditor.onInventoryPage(page);
         byte[] answer = inspection == null ? null : inspection.addPage(page);
         if (answer != null && work.resultNow() instanceof Work.Comparing comparing) {
-            Phase transferPhase = phase;
+            Reconciliation reconciliation = comparing.reconciliation();
             runWork(runtime.planningExecutor(), comparing, () -> {
-                Plan plan = comparing.reconciliation().processAnswer(answer);
+                Plan plan = reconciliation.processAnswer(answer);
                 if (plan == null) {
                     return comparing;
                 }
                 comparing.close();
-                return createSending(comparing.reconciliation().getFrom(), runtime.createId(), transferPhase, plan);
+                return createSending(reconciliation.getFrom(), runtime.createId(), reconciliation.getPhase(), plan);
             });
         }
     }
@@ -266,7 +267,7 @@ final class DeliveryLoop {
         switch (current) {
             case Work.None _ -> throw new IllegalStateException("a worker returned no work");
             case Work.Comparing(Reconciliation reconciliation) -> {
-                phase = position.equals(Position.NONE) ? Phase.LOADING : Phase.RECONCILING;
+                phase = reconciliation.getPhase();
                 if (inspection == null) {
                     auditor.cancelAudit();
                     inspection = new Inspection(link, runtime.createId());

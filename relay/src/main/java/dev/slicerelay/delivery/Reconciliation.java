@@ -35,6 +35,12 @@ final class Reconciliation implements AutoCloseable {
         return from;
     }
 
+    /** Returns the phase: a load is for an office without a position and, as far as is known, without rows. */
+    SessionStatus.Phase getPhase() {
+        boolean isEmpty = from.equals(Position.NONE) && (comparison == null || comparison.getRemoteRowCount() == 0);
+        return isEmpty ? SessionStatus.Phase.LOADING : SessionStatus.Phase.RECONCILING;
+    }
+
     InventoryQuery getQuery() {
         return comparison == null
                 ? Comparison.createFirstQuery(generation.ledger().getSchema())

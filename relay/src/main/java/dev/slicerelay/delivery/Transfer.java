@@ -73,6 +73,19 @@ final class Transfer implements AutoCloseable {
         return cursors.getLast().sentByteCount();
     }
 
+    /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */
+    boolean isResumableBy(Message.Hello hello) {
+        if (id == 0 || hello.transferId() == id) {
+            return id != 0;
+        }
+        if (from.equals(Position.NONE)) {
+            // Without a position, the database may be another one than the plan was made for.
+            return phase == SessionStatus.Phase.LOADING && hello.report().rowCount() == 0;
+        }
+        // The position does not show whether the office has already applied a repair.
+        return !from.equals(getTarget());
+    }
+
     /** Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}. */
     Message.Begin beginAt(int spooledChunkCount, long connectionHorizon) {
         int chunkIndex = spooledChunkCount < cursors.size() ? spooledChunkCount : 0;

@@ -149,7 +149,7 @@ public final class Ledger {
     }
 
     public PlanBuilder createPlanBuilder() {
-        return new PlanBuilder(directory, options.groupRowCount());
+        return new PlanBuilder(directory, options);
     }
 
     public Plan planRecentChanges(RecentChanges changes) {

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  * @param windowRetention how long batches stay in memory; it must exceed the time that a failover takes
  * @param logRetention how far back, by the source's clock, a catch-up can start
  * @param groupRowCount the typical size of a row group; a power of two
+ * @param planHeapBytes the size beyond which a plan goes to a temporary file
  * @param fileExecutor writes log segments, in submission order
  */
 public record LedgerOptions(
@@ -20,6 +21,7 @@ public record LedgerOptions(
         Duration logRetention,
         int segmentBytes,
         int groupRowCount,
+        int planHeapBytes,
         Executor fileExecutor,
         RandomGenerator random,
         LongSupplier nanoClock) {
@@ -29,6 +31,7 @@ public record LedgerOptions(
                 logRetention,
                 64 << 20,
                 ChunkCodec.MAX_ROW_COUNT,
+                128 << 10,
                 fileExecutor,
                 new SecureRandom(),
                 System::nanoTime);

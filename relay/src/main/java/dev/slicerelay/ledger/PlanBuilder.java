@@ -25,9 +25,9 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private @Nullable OpenGroup lastGroup;
     private boolean built;
 
-    PlanBuilder(Path spillDirectory, int groupRowCount) {
-        this.groupRowCount = groupRowCount;
-        storage = new SpillBuffer(spillDirectory);
+    PlanBuilder(Path spillDirectory, LedgerOptions options) {
+        groupRowCount = options.groupRowCount();
+        storage = new SpillBuffer(spillDirectory, options.planHeapBytes());
     }
 
     @Override

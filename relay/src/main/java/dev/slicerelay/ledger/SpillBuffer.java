@@ -12,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Byte arrays that stay on the heap up to a total size, and go to a temporary file beyond it. Not thread-safe. */
 final class SpillBuffer implements AutoCloseable {
-    private static final int MAX_HEAP_BYTES = 128 * 1024;
-
     private final Path directory;
+    private final int maxHeapBytes;
     private @Nullable FileChannel file;
     private long heapBytes;
 
     /** A stored array: {@code data}, or else {@code length} bytes at {@code fileOffset}. */
     record Handle(byte @Nullable [] data, long fileOffset, int length) {}
 
-    SpillBuffer(Path directory) {
+    SpillBuffer(Path directory, int maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.directory = directory;
     }
 
     Handle writeBytes(byte[] data) {
-        if (heapBytes + data.length <= MAX_HEAP_BYTES) {
+        if (heapBytes + data.length <= maxHeapBytes) {
             heapBytes += data.length;
             return new Handle(data, 0, data.length);
         }

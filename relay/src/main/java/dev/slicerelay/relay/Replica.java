@@ -126,10 +126,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
             unlockMirror();
             current = publishContents();
         } else {
-            current.ledger().appendBatch(position, changes, () -> {
-                unlockMirror();
-                hub.notifyNewHorizon();
-            });
+            // A catch-up to this horizon needs its log events, so readers stay excluded. Live deliveries take no lock.
+            current.ledger().appendBatch(position, changes, hub::notifyNewHorizon);
+            unlockMirror();
         }
         maintainStore(current);
     }

@@ -74,6 +74,12 @@ public final class RandomDatabase {
         return new LinkedHashMap<>(rows);
     }
 
+    /** Returns to a snapshot of {@link #copyRows}. */
+    public void restoreRows(Map<RowKey, byte[]> snapshot) {
+        rows.clear();
+        rows.putAll(snapshot);
+    }
+
     public List<byte[]> getImages(int table) {
         return rows.entrySet().stream()
                 .filter(row -> row.getKey().table() == table)
@@ -88,9 +94,14 @@ public final class RandomDatabase {
 
     /** Runs a transaction and returns its writes in order. A key may occur several times. */
     public List<Write> runTransaction(int statementCount) {
+        return runTransaction(statementCount, true);
+    }
+
+    /** Runs a transaction that creates and deletes no office unless {@code mayToggleOffices} is true. */
+    public List<Write> runTransaction(int statementCount, boolean mayToggleOffices) {
         writes.clear();
         for (int statement = 0; statement < statementCount; statement++) {
-            int table = random.nextInt(valueLimits.length);
+            int table = random.nextInt(mayToggleOffices ? 0 : 1, valueLimits.length);
             List<byte[]> images = getImages(table);
             int choice = random.nextInt(10);
             if (images.isEmpty() || choice < 3) {

@@ -55,14 +55,21 @@ public final class ReferenceEvaluator {
     /** Returns the slice of each existing office, by office id. */
     public Map<String, Set<RowKey>> computeSlices() {
         Map<String, Set<RowKey>> slices = new TreeMap<>();
-        visitValues(
-                definition.officesTable(),
-                definition.schema().getTable(definition.officesTable()).keyColumns(),
-                (values, _) -> slices.put(values.getFirst(), computeSlice(values.getFirst())));
+        listOfficeIds().forEach(officeId -> slices.put(officeId, computeSlice(officeId)));
         return slices;
     }
 
-    private Set<RowKey> computeSlice(String officeId) {
+    public List<String> listOfficeIds() {
+        List<String> officeIds = new ArrayList<>();
+        visitValues(
+                definition.officesTable(),
+                definition.schema().getTable(definition.officesTable()).keyColumns(),
+                (values, _) -> officeIds.add(values.getFirst()));
+        return officeIds;
+    }
+
+    /** Returns the slice of an existing office. */
+    public Set<RowKey> computeSlice(String officeId) {
         Set<RowKey> slice = new LinkedHashSet<>();
         repeatUntilStable(slice, () -> definition.rules().forEach(rule -> applyRule(rule, officeId, slice)));
         repeatUntilStable(

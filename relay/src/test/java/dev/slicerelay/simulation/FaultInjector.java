@@ -1,0 +1,103 @@
+package dev.slicerelay.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Injects faults and operator actions. Each seed omits some kinds, so that the others have long undisturbed runs. */
+final class FaultInjector {
+    /** The longest pause, stall or outage. */
+    static final int MAX_FAULT_MILLIS = 20_000;
+
+    private record Fault(String name, Action action) {}
+
+    @FunctionalInterface
+    private interface Action {
+        void applyTo(SimulatedRelay relay, SimulatedOffice office) throws IOException;
+    }
+
+    private final Environment environment;
+    private final List<SimulatedRelay> relays;
+    private final List<SimulatedOffice> offices;
+    private final long endNanos;
+    private final List<Fault> faults = new ArrayList<>();
+
+    /** Creates an injector whose faults have all healed by {@code endNanos}. */
+    FaultInjector(
+            Environment environment,
+            ModelSource source,
+            List<SimulatedRelay> relays,
+            List<SimulatedOffice> offices,
+            long endNanos) {
+        this.environment = environment;
+        this.relays = relays;
+        this.offices = offices;
+        this.endNanos = endNanos;
+        faults.addAll(Collections.nCopies(8, new Fault("checkpoint", (relay, _) -> relay.writeCheckpoint())));
+        addFault(4, "relay crash", (relay, _) -> crashRelay(relay));
+        addFault(3, "relay pause", (relay, _) -> relay.getInstance().process().pauseUntil(chooseEnd()));
+        addFault(2, "relay backup", (relay, _) -> relay.disk.takeBackup());
+        addFault(2, "relay file corruption", (relay, _) -> relay.disk.corruptFile());
+        addFault(8, "link drop", (_, office) -> office.getConnection().ifPresent(SimulatedConnection::dropConnection));
+        addFault(
+                6, "link stall", (_, office) -> office.getConnection().ifPresent(link -> link.stallUntil(chooseEnd())));
+        addFault(8, "office crash", (_, office) -> crashOffice(office));
+        addFault(3, "office pause", (_, office) -> office.getProcess().pauseUntil(chooseEnd()));
+        addFault(4, "local edit", (_, office) -> office.editRandomRow());
+        addFault(4, "office restore", (_, office) -> {
+            crashOffice(office);
+            office.restoreBackup();
+        });
+        addFault(2, "office position reset", (_, office) -> {
+            crashOffice(office);
+            office.database.resetPosition();
+        });
+        addFault(1, "definition change", (_, _) -> source.changeDefinition());
+        addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
+        addFault(1, "source restart", (_, _) -> source.startEpoch());
+        addFault(1, "source restore", (_, _) -> {
+            source.restoreBackup();
+            environment.queue.scheduleAt(chooseEnd(), source::acceptHistory);
+        });
+    }
+
+    void injectFault() {
+        Fault fault = environment.chooseElement(faults);
+        SimulatedRelay relay = environment.chooseElement(relays);
+        SimulatedOffice office = environment.chooseElement(offices);
+        environment.traceEvent("FAULT " + fault.name() + " (" + relay.name + ", office " + office.id + ")");
+        try {
+            fault.action().applyTo(relay, office);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addFault(int weight, String name, Action action) {
+        if (environment.random.nextInt(3) > 0) {
+            faults.addAll(Collections.nCopies(weight, new Fault(name, action)));
+        }
+    }
+
+    private void crashRelay(SimulatedRelay relay) throws IOException {
+        relay.crash();
+        relay.disk.applyCrashFault();
+        for (SimulatedOffice office : offices) {
+            office.getConnection()
+                    .filter(link -> link.relay.equals(relay))
+                    .ifPresent(SimulatedConnection::dropConnection);
+        }
+        environment.queue.scheduleAt(chooseEnd(), relay::startIfStopped);
+    }
+
+    private void crashOffice(SimulatedOffice office) {
+        office.crash();
+        environment.queue.scheduleAt(chooseEnd(), office::startIfStopped);
+    }
+
+    private long chooseEnd() {
+        return Math.min(endNanos, environment.chooseDeadline(200, MAX_FAULT_MILLIS));
+    }
+}

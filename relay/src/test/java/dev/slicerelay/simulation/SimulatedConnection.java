@@ -1,0 +1,184 @@
+package dev.slicerelay.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.office.RelayLink;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.MessageCodec;
+import dev.slicerelay.relay.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A connection between an office and a relay. Every message passes through {@link MessageCodec}. */
+final class SimulatedConnection {
+    final SimulatedRelay relay;
+    final RelayLink officeEnd = new OfficeEnd();
+    private final RelayEnd relayEnd = new RelayEnd();
+    private final Environment environment;
+    private final SimulatedOffice office;
+    private final SimulatedProcess officeProcess;
+    private final SimulatedRelay.Instance instance;
+    private final Executor relayThread;
+    private final Pipe toOffice;
+    private final Pipe toRelay;
+    private final int sendBufferBytes;
+    private final List<Message> unflushedMessages = new ArrayList<>();
+    private Link.@Nullable Listener listener;
+    private Replica.@Nullable Contents welcomingContents;
+    private boolean isRelayEndClosed;
+
+    SimulatedConnection(Environment environment, SimulatedOffice office, SimulatedRelay relay) {
+        this.environment = environment;
+        this.office = office;
+        this.relay = relay;
+        officeProcess = office.getProcess();
+        instance = relay.getInstance();
+        relayThread = instance.process().createThread(environment.chooseInt(1, 30));
+        toOffice = new Pipe(environment, officeProcess);
+        toRelay = new Pipe(environment, instance.process());
+        sendBufferBytes = environment.chooseInt(300, 1 << 16);
+    }
+
+    void stallUntil(long endNanos) {
+        environment.chooseElement(List.of(toOffice, toRelay)).stallUntil(endNanos);
+    }
+
+    /** Loses all traffic. Each end may get a reset, and otherwise depends on its timeout. */
+    void dropConnection() {
+        environment.traceEvent("connection of office " + office.id + " drops");
+        toOffice.dropFrames();
+        toRelay.dropFrames();
+        if (!environment.shouldInjectFault(20)) {
+            officeProcess.scheduleAt(environment.chooseDeadline(1, 300), () -> office.disconnectFrom(this));
+        }
+        if (!environment.shouldInjectFault(40)) {
+            instance.process().scheduleAt(environment.chooseDeadline(1, 2000), relayEnd::close);
+        }
+    }
+
+    private void transmitMessage(Pipe pipe, Message message, Consumer<Message> receiver) {
+        byte[] frame = MessageCodec.encodeMessage(message);
+        pipe.sendFrame(Integer.BYTES + frame.length, () -> {
+            environment.traceEvent(
+                    Hashing.hashBytes(frame),
+                    () -> "office " + office.id + (pipe.equals(toRelay) ? " -> " : " <- ") + relay.name + ": "
+                            + message);
+            receiver.accept(MessageCodec.decodeMessage(frame));
+        });
+    }
+
+    private void receiveAtRelay(Message message) {
+        if (isRelayEndClosed) {
+            return;
+        }
+        if (listener == null) {
+            listener = instance.hub().openSession((Message.Hello) message, relayEnd);
+        } else if (message instanceof Message.Ack && environment.shouldInjectFault(3)) {
+            environment.recordCoverage(CoveragePoint.LOST_ACKNOWLEDGEMENT);
+            dropConnection();
+        } else {
+            listener.onMessage(message);
+        }
+    }
+
+    /** A session turns each exception into a rejection, which would hide a bug behind a reconnect. */
+    private void checkRejection(Message.Rejection rejection) {
+        boolean isFailure = rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR
+                || rejection.detail().contains("could not prepare");
+        boolean isStoreClosed = welcomingContents != null
+                && !welcomingContents.equals(instance.replica().getContents());
+        if (isFailure && !isStoreClosed && !relay.disk.mayBeDamaged()) {
+            throw new AssertionError(relay.name + " failed for office " + office.id + " without a fault: " + rejection);
+        }
+    }
+
+    private final class OfficeEnd implements RelayLink {
+        @Override
+        public void send(Message message) {
+            transmitMessage(toRelay, message, SimulatedConnection.this::receiveAtRelay);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public void awaitWritable() {}
+
+        @Override
+        public void close() {
+            toOffice.dropFrames();
+            toRelay.sendFrame(0, relayEnd::close);
+        }
+    }
+
+    private final class RelayEnd implements Link {
+        private boolean isBufferFull;
+
+        @Override
+        public void execute(Runnable task) {
+            relayThread.execute(task);
+        }
+
+        @Override
+        public void send(Message message) {
+            if (message instanceof Message.Rejection rejection) {
+                checkRejection(rejection);
+            } else if (message instanceof Message.Welcome) {
+                welcomingContents = instance.replica().getContents();
+            }
+            if (!isRelayEndClosed) {
+                unflushedMessages.add(message);
+            }
+        }
+
+        @Override
+        public void flush() {
+            unflushedMessages.forEach(message -> transmitMessage(toOffice, message, this::receiveAtOffice));
+            unflushedMessages.clear();
+            isBufferFull = toOffice.getQueuedBytes() > sendBufferBytes;
+        }
+
+        private void receiveAtOffice(Message message) {
+            if (isBufferFull && toOffice.getQueuedBytes() <= sendBufferBytes) {
+                isBufferFull = false;
+                environment.recordCoverage(CoveragePoint.FULL_SEND_BUFFER);
+                execute(requireNonNull(listener)::onWritable);
+            }
+            office.receiveMessage(SimulatedConnection.this, message);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return !isBufferFull && !isRelayEndClosed;
+        }
+
+        @Override
+        public void setReading(boolean reading) {
+            toRelay.setReading(reading);
+        }
+
+        @Override
+        public void schedule(Runnable task, long delayNanos) {
+            instance.process().scheduleAt(environment.queue.getNanos() + delayNanos, task);
+        }
+
+        @Override
+        public void close() {
+            if (!isRelayEndClosed) {
+                flush();
+                isRelayEndClosed = true;
+                toOffice.sendFrame(0, () -> office.disconnectFrom(SimulatedConnection.this));
+                if (listener != null) {
+                    listener.onClosed();
+                }
+            }
+        }
+    }
+}

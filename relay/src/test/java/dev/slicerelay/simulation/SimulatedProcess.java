@@ -1,0 +1,66 @@
+package dev.slicerelay.simulation;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+
+/** One run of a node. Its tasks wait while it is paused, and never run once it is killed. */
+final class SimulatedProcess {
+    private final Environment environment;
+    private final Queue<Runnable> dueTasks = new ArrayDeque<>();
+    private long pausedUntilNanos;
+    private boolean isAlive = true;
+
+    SimulatedProcess(Environment environment) {
+        this.environment = environment;
+    }
+
+    boolean isAlive() {
+        return isAlive;
+    }
+
+    void kill() {
+        isAlive = false;
+    }
+
+    void pauseUntil(long endNanos) {
+        pausedUntilNanos = endNanos;
+        environment.queue.scheduleAt(endNanos, this::runDueTasks);
+    }
+
+    void scheduleAt(long dueNanos, Runnable task) {
+        environment.queue.scheduleAt(dueNanos, () -> {
+            dueTasks.add(task);
+            runDueTasks();
+        });
+    }
+
+    /** Runs {@code task} at random intervals until the process is killed. */
+    void repeatTask(double minMillis, double maxMillis, Runnable task) {
+        scheduleAt(environment.chooseDeadline(minMillis, maxMillis), () -> {
+            task.run();
+            repeatTask(minMillis, maxMillis, task);
+        });
+    }
+
+    /** Returns the model of a thread pool, whose tasks complete in any order. */
+    Executor createPool(double maxDelayMillis) {
+        return task -> scheduleAt(environment.chooseDeadline(0.01, maxDelayMillis), task);
+    }
+
+    /** Returns the model of one thread, whose tasks run in submission order. */
+    Executor createThread(double maxDelayMillis) {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        Executor pool = createPool(maxDelayMillis);
+        return task -> {
+            tasks.add(task);
+            pool.execute(() -> tasks.remove().run());
+        };
+    }
+
+    private void runDueTasks() {
+        while (isAlive && environment.queue.getNanos() >= pausedUntilNanos && !dueTasks.isEmpty()) {
+            dueTasks.remove().run();
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package dev.slicerelay.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.closure.RowKey;
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.ledger.Holdings;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.relay.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One run: writes and faults, then convergence, then a check that the relays have released everything. */
+final class Simulation implements AutoCloseable {
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(40);
+    private static final int CONVERGENCE_SECONDS = 60;
+    private static final int MAX_RUNNING_OFFICES = 4;
+
+    private final Environment environment;
+    private final ModelSource source;
+    private final List<SimulatedRelay> relays = new ArrayList<>();
+    private final List<SimulatedOffice> offices = new ArrayList<>();
+
+    /** The outcome of a run that kept every promise. Equal hashes mean equal events at equal times. */
+    record Result(long traceHash, Map<CoveragePoint, Long> coverage) {}
+
+    private Simulation(Environment environment, Path directory) throws IOException {
+        this.environment = environment;
+        // A few sources have more than 64 offices, or slices that are large enough to be compared in buckets.
+        int sizeClass = environment.random.nextInt(20);
+        int maxOffices = sizeClass == 0 ? 110 : environment.random.nextInt(2, 7);
+        source = new ModelSource(environment, maxOffices, sizeClass < 2 ? 200 : environment.random.nextInt(4, 40));
+        for (int index = environment.random.nextInt(3); index >= 0; index--) {
+            relays.add(new SimulatedRelay(environment, source, "relay" + index, directory.resolve("relay" + index)));
+        }
+        Table table = source.getHead().definition.schema().getTable(0);
+        String prefix = table.getColumns(table.keyColumns()).getFirst().kind().isLong() ? "" : "v";
+        environment
+                .random
+                .ints(0, maxOffices)
+                .distinct()
+                .limit(Math.min(maxOffices, MAX_RUNNING_OFFICES))
+                .forEach(number ->
+                        offices.add(new SimulatedOffice(environment, source, relays, prefix + number, directory)));
+    }
+
+    /** Runs {@code seed} in a new subdirectory of {@code parentDirectory}. */
+    static Result runSeed(long seed, Path parentDirectory) throws IOException {
+        Environment environment = new Environment(seed);
+        try (Simulation simulation = new Simulation(environment, Files.createTempDirectory(parentDirectory, "seed"))) {
+            simulation.runWithFaults();
+            simulation.checkConvergence();
+            simulation.checkRelease();
+            return new Result(environment.getTraceHash(), environment.getCoverage());
+        } catch (RuntimeException | AssertionError e) {
+            throw new AssertionError(
+                    "seed " + seed + " failed at " + environment.queue.getNanos() / 1e9 + " s: " + e, e);
+        }
+    }
+
+    private void runWithFaults() {
+        relays.forEach(SimulatedRelay::startIfStopped);
+        offices.forEach(SimulatedOffice::startIfStopped);
+        FaultInjector injector = new FaultInjector(environment, source, relays, offices, FAULT_DURATION.toNanos());
+        int maxStatements = environment.chooseInt(3, 8, 30);
+        environment.repeatDuringFaults(
+                10,
+                environment.chooseInt(1500, 5000),
+                () -> source.commitTransaction(environment.random.nextInt(maxStatements)));
+        environment.repeatDuringFaults(50, environment.chooseInt(2000, 6000), injector::injectFault);
+        environment.repeatDuringFaults(1000, 6000, this::runOperatorCommands);
+        environment.queue.runFor(FAULT_DURATION);
+        environment.stopFaults();
+    }
+
+    /** Checks the answers behind the ledger and verify commands. */
+    private void runOperatorCommands() {
+        SimulatedRelay relay = environment.chooseElement(relays);
+        SimulatedOffice office = environment.chooseElement(offices);
+        Replica.Contents contents = relay.getInstance().replica().getContents();
+        Position position = office.database.getState().position();
+        if (contents == null || relay.disk.mayBeDamaged() || position.equals(Position.NONE)) {
+            return;
+        }
+        List<RowKey> keys = new ArrayList<>();
+        if (source.getState(contents.ledger().getHead()).descendsFrom(source.getState(position))
+                && Holdings.scanKeys(
+                        contents.ledger(),
+                        office.id,
+                        position.horizon(),
+                        (table, key) -> keys.add(RowKey.fromKey(table, key.get())))) {
+            assertThat(new HashSet<>(keys))
+                    .hasSameSizeAs(keys)
+                    .isEqualTo(source.getState(position).getSlice(office.id).keySet());
+            environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
+        }
+        // The assertion runs as an event of its own, because the future would catch its failure.
+        var _ = relay.getInstance()
+                .hub()
+                .auditOffice(office.id, environment.random.nextBoolean())
+                .thenAccept(result -> environment.queue.scheduleAt(0, () -> {
+                    if (!office.database.wasEverEdited()) {
+                        assertThat(result.differences().getSamples()).isEmpty();
+                        environment.recordCoverage(CoveragePoint.OPERATOR_AUDIT);
+                    }
+                }));
+    }
+
+    private void checkConvergence() {
+        for (int second = 0;
+                second < CONVERGENCE_SECONDS && !listLaggingOffices().isEmpty();
+                second++) {
+            environment.queue.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(listLaggingOffices()).as("P3: offices that are not current").isEmpty();
+    }
+
+    private List<String> listLaggingOffices() {
+        return offices.stream()
+                .filter(office -> !office.checker.isConverged(office.database.getState())
+                        || !office.findStatus()
+                                .map(SessionStatus::current)
+                                .equals(Optional.of(source.getHead().position)))
+                .map(office -> office.id)
+                .toList();
+    }
+
+    /** Once all offices have left and their transfers have expired, no horizon may be pinned. */
+    private void checkRelease() {
+        offices.forEach(SimulatedOffice::crash);
+        relays.forEach(SimulatedRelay::stopPolling);
+        environment.queue.runFor(Duration.ofHours(1));
+        for (SimulatedRelay relay : relays) {
+            Replica.Contents contents = relay.getInstance().replica().getContents();
+            assertThat(relay.getInstance().hub().listSessions()).isEmpty();
+            if (contents != null) {
+                contents.ledger()
+                        .releaseHorizons((graphHorizon, imageHorizon) -> assertThat(List.of(graphHorizon, imageHorizon))
+                                .as("oldest pinned horizons of %s", relay.name)
+                                .containsOnly(contents.ledger().getHead().horizon()));
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        offices.forEach(SimulatedOffice::crash);
+        for (SimulatedRelay relay : relays) {
+            relay.getInstance().replica().close();
+            relay.disk.deleteFiles();
+        }
+    }
+}
