@@ -74,6 +74,7 @@ final class CatalogReader {
                         relation.namespace,
                         relation.name,
                         refusals.get(id),
+                        relation.inherited,
                         columns.getOrDefault(id, List.of()),
                         indexes.getOrDefault(id, List.of()),
                         references.getOrDefault(id, List.of()))));
@@ -105,6 +106,7 @@ final class CatalogReader {
                 row.getLong("root_id"),
                 row.getString("nspname"),
                 row.getString("relname"),
+                row.getBoolean("inherited"),
                 readRefusal(row));
     }
 
@@ -119,9 +121,7 @@ final class CatalogReader {
         if (row.getBoolean("unlogged")) {
             return "is unlogged, so a crash empties it without firing a trigger; run ALTER TABLE ... SET LOGGED";
         }
-        if (row.getBoolean("inherited")) {
-            return "has inheritance children, across which its key is not unique; convert it to declarative partitioning, or write rules for the child tables only";
-        }
+
         if (row.getBoolean("temporal_reference")) {
             return "has a foreign key with PERIOD, which an office cannot enforce; replace it with an ordinary foreign key";
         }
@@ -217,5 +217,6 @@ final class CatalogReader {
             long rootId,
             String namespace,
             String name,
+            boolean inherited,
             @Nullable String refusal) {}
 }

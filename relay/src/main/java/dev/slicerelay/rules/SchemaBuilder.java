@@ -153,6 +153,13 @@ final class SchemaBuilder {
         if (table.refusal() != null) {
             throw origin.createError(table, table.refusal());
         }
+        // A foreign key ignores inheritance children, so a table that is only referenced needs just its own rows.
+        if (table.inherited() && origin.note.isEmpty()) {
+            throw origin.createError(
+                    table,
+                    "has inheritance children, across which its key is not unique; convert it to"
+                            + " declarative partitioning, or write rules for the child tables only");
+        }
         if (table.getCandidateKeys().isEmpty()) {
             throw origin.createError(
                     table,

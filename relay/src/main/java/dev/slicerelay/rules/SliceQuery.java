@@ -177,7 +177,7 @@ public final class SliceQuery implements AutoCloseable {
                 Sql.loadResource(SliceQuery.class, "insert-slice-rows.sql"),
                 prefix + table,
                 rowCounts[table],
-                quoteTable(schema.getTable(table)),
+                formatSourceTable(table),
                 filter,
                 subquery);
         rowCounts[table] += Sql.executeUpdate(connection, statement, parameters);
@@ -205,8 +205,14 @@ public final class SliceQuery implements AutoCloseable {
         return query.toString();
     }
 
+    private String formatSourceTable(int tableIndex) {
+        Table table = schema.getTable(tableIndex);
+        SourceTable source = catalog.tables().get(table.id());
+        return (source != null && source.inherited() ? "ONLY " : "") + quoteTable(table);
+    }
+
     private String formatMembers(int table) {
-        return prefix + table + " ids JOIN " + quoteTable(schema.getTable(table))
+        return prefix + table + " ids JOIN " + formatSourceTable(table)
                 + " member ON member.ctid = ids.row_id AND member.tableoid = ids.relation";
     }
 

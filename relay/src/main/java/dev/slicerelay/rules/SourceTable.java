@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A relation in the source's catalog. Column lists hold attribute numbers.
  *
  * @param refusal why the relation cannot be captured, with the fix; null if it can
+ * @param inherited whether it has inheritance children, which are not partitions
  * @param references the foreign keys of the table and of its partitions
  */
 record SourceTable(
@@ -15,6 +16,7 @@ record SourceTable(
         String namespace,
         String name,
         @Nullable String refusal,
+        boolean inherited,
         List<SourceColumn> columns,
         List<Index> indexes,
         List<Reference> references) {

@@ -52,6 +52,7 @@ CREATE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE s
     WITH RECURSIVE tree(id) AS (
         SELECT root
         UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id AND NOT inhdetachpending
+        WHERE (SELECT relispartition FROM pg_class WHERE oid = inhrelid)
     )
     TABLE tree
 $$;

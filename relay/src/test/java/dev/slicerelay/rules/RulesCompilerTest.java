@@ -98,7 +98,8 @@ final class RulesCompilerTest {
                 "ALTER TABLE branch ADD name text"
             })
     void keepsDefinitionId(String script) throws SQLException {
-        assertThat(recompileAfter(script).id()).isEqualTo(installed.definition().id());
+        long originalId = installed.definition().id();
+        assertThat(recompileAfter(script).id()).isEqualTo(originalId);
     }
 
     @ParameterizedTest
@@ -112,8 +113,9 @@ final class RulesCompilerTest {
                 "ALTER TABLE invoice ADD payer_id int REFERENCES account"
             })
     void keepsSelectorsUnderNewDefinitionId(String script) throws SQLException {
+        long originalId = installed.definition().id();
         Definition definition = recompileAfter(script);
-        assertThat(definition.id()).isNotEqualTo(installed.definition().id());
+        assertThat(definition.id()).isNotEqualTo(originalId);
         assertThat(definition.rules())
                 .extracting(Rule::selector)
                 .containsExactly(new Rule.OfficeColumn(1), new Rule.ChildOf(0));
@@ -181,7 +183,7 @@ final class RulesCompilerTest {
             ALTER TABLE invoice DROP CONSTRAINT invoice_account_id_fkey | there is no foreign key from table invoice to table account
             DROP TABLE invoice; CREATE VIEW invoice AS SELECT 1 | table invoice is a view
             ALTER TABLE invoice_1 SET UNLOGGED | has the partition invoice_1, which is unlogged
-            CREATE TABLE service () INHERITS (product) | table product (referenced by invoice) has inheritance children
+            CREATE TABLE old_account () INHERITS (account) | table account has inheritance children
             ALTER TABLE product ADD "Price" int | the columns price and Price
             ALTER TABLE product RENAME TO sqlite_product | which office databases reserve
             CREATE EXTENSION citext; ALTER TABLE invoice ALTER code TYPE citext; ALTER TABLE product ALTER code TYPE citext | has type public.citext
