@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Profile;
-import dev.slicerelay.benchmark.floor.FloorVariant;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.scenario.Scenarios;
 import dev.slicerelay.finvale.Dataset;
@@ -89,7 +88,12 @@ public final class Benchmark implements Callable<Integer> {
         if (!reassignment.isMissingNode()) {
             int clientCount = result.path("checksumOnlyOfficeCount").asInt();
             JsonNode seconds = reassignment.path("seconds");
-            reassignment.findPath("floors").valueStream().mapToDouble(floor -> floor.path("seconds").asDouble()).min().ifPresent(floor -> output.println("office floor: " + floor + " s"));
+            reassignment
+                    .findPath("floors")
+                    .valueStream()
+                    .mapToDouble(floor -> floor.path("seconds").asDouble())
+                    .min()
+                    .ifPresent(floor -> output.println("office floor: " + floor + " s"));
             output.println("reassignment time: " + seconds.path("median") + " s (median; " + seconds.path("min")
                     + " to " + seconds.path("max")
                     + (clientCount == 0 ? ")" : "; " + clientCount + " offices are checksum-only clients)"));

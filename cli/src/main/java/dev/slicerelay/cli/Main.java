@@ -38,6 +38,7 @@ public final class Main {
     static CommandLine createCommandLine(String commandName) {
         List<Class<?>> commands = List.of(
                 DemoCommand.class,
+                PlanCommand.class,
                 InitCommand.class,
                 TokenCommand.class,
                 RelayCommand.class,
@@ -45,7 +46,11 @@ public final class Main {
                 StatusCommand.class,
                 WaitCommand.class,
                 ParkedCommand.class,
+                LedgerCommand.class,
+                ExplainCommand.class,
                 VerifyCommand.class,
+                ConsolePasswordCommand.class,
+                CertificateCommand.class,
                 AcceptHistoryCommand.class,
                 UninstallCommand.class);
         CommandLine commandLine = new CommandLine(new Main());

@@ -9,11 +9,28 @@ import java.util.List;
  * @param key the key values in PostgreSQL's text form
  * @param blocker for a held or retained row, the row that causes it as {@code table(value, ...)}; otherwise empty
  */
-public record ExceptionEntry(String table, List<String> key, State state, String reason, String blocker) {
+public record ExceptionEntry(
+        String table, List<String> key, State state, String reason, String blocker, Effect effect) {
     /** Why the row differs. */
     public enum State {
         PARKED,
         HELD,
         RETAINED
+    }
+
+    /** How the office's table differs from the slice. */
+    public enum Effect {
+        MISSING,
+        OUTDATED,
+        EXTRA
+    }
+
+    /** Names a row as {@link #blocker} does. */
+    public static String formatLabel(String table, List<String> key) {
+        return table + "(" + String.join(", ", key) + ")";
+    }
+
+    public String formatLabel() {
+        return formatLabel(table, key);
     }
 }

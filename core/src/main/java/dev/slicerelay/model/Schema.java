@@ -1,6 +1,7 @@
 package dev.slicerelay.model;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The replicated tables, without their excluded columns. A table is identified by its index in {@code tables}.
@@ -17,5 +18,22 @@ public record Schema(long catalogId, List<Table> tables, List<ForeignKey> foreig
 
     public Table getTable(int table) {
         return tables.get(table);
+    }
+
+    /** Returns the index of the table that a user named, or throws {@link ConfigurationException}. */
+    public int resolveTable(String name) {
+        List<String> names = tables.stream().map(Table::getDisplayName).toList();
+        if (names.contains(name)) {
+            return names.indexOf(name);
+        }
+        int[] matches = IntStream.range(0, names.size())
+                .filter(index -> names.get(index).equalsIgnoreCase(name)
+                        || ("public." + names.get(index)).equalsIgnoreCase(name))
+                .toArray();
+        if (matches.length != 1) {
+            throw new ConfigurationException(
+                    "table \"" + name + "\" is not replicated; the rules reach " + String.join(", ", names));
+        }
+        return matches[0];
     }
 }

@@ -193,7 +193,14 @@ public final class MessageCodec {
                             value.auditRequested(),
                             value.error());
                 case ExceptionEntry value ->
-                    writeFields(output, value.table(), value.key(), value.state(), value.reason(), value.blocker());
+                    writeFields(
+                            output,
+                            value.table(),
+                            value.key(),
+                            value.state(),
+                            value.reason(),
+                            value.blocker(),
+                            value.effect());
                 case InventoryQuery.Scope value ->
                     writeFields(
                             output,
@@ -238,7 +245,8 @@ public final class MessageCodec {
                 input.readList(input::readString),
                 input.readEnum(ExceptionEntry.State.values()),
                 input.readString(),
-                input.readString());
+                input.readString(),
+                input.readEnum(ExceptionEntry.Effect.values()));
     }
 
     private static InventoryQuery.Scope readScope(ByteReader input) {

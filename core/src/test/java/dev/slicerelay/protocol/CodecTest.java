@@ -127,8 +127,13 @@ class CodecTest {
         Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
         OfficeReport report =
                 new OfficeReport(position, generateLong(random), 2, 3, 4, random.nextBoolean(), "disk full");
-        ExceptionEntry entry =
-                new ExceptionEntry("price", List.of("1", "é"), ExceptionEntry.State.HELD, "reason", "product(1)");
+        ExceptionEntry entry = new ExceptionEntry(
+                "price",
+                List.of("1", "é"),
+                ExceptionEntry.State.HELD,
+                "reason",
+                "product(1)",
+                ExceptionEntry.Effect.OUTDATED);
         InventoryQuery query =
                 new InventoryQuery(List.of(new InventoryQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))));
         return List.of(

@@ -80,7 +80,7 @@ final class ExceptionReporter {
                     entry.key().stream().map(ExceptionReporter::truncateText).toList();
             String reason = truncateText(entry.reason());
             String blocker = truncateText(entry.blocker());
-            entries.add(new ExceptionEntry(entry.table(), key, entry.state(), reason, blocker));
+            entries.add(new ExceptionEntry(entry.table(), key, entry.state(), reason, blocker, entry.effect()));
             textLength += key.stream().mapToInt(String::length).sum() + reason.length() + blocker.length();
         }
         link.send(new Message.ExceptionPage(first, page.last(), entries));

@@ -34,7 +34,12 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     void setExceptions(int count, String reason) {
         exceptions = IntStream.range(0, count)
                 .mapToObj(key -> new ExceptionEntry(
-                        "item", List.of(Integer.toString(key)), ExceptionEntry.State.PARKED, reason, ""))
+                        "item",
+                        List.of(Integer.toString(key)),
+                        ExceptionEntry.State.PARKED,
+                        reason,
+                        "",
+                        ExceptionEntry.Effect.MISSING))
                 .toList();
         exceptionVersion++;
     }

@@ -1,6 +1,7 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.SourceStatus;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param offices every office that has a token or has connected, worst first
  */
 public record FleetStatus(Capture source, List<String> problems, List<RelayStatus> relays, List<OfficeStatus> offices) {
+    private static final String PAUSED_PREFIX = "Delivery is paused: ";
+
     /** The components are those of {@link SourceStatus}. */
     public record Capture(
             long horizon,
@@ -71,11 +74,31 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
                 .findFirst();
     }
 
+    /** Returns {@link Position#NONE} for an office that has never connected. */
+    public Position getPosition(String officeId) {
+        return findOffice(officeId).map(OfficeStatus::position).orElse(Position.NONE);
+    }
+
+    /** Replaces the error messages, which can quote row values, by {@code replacement}. */
+    public FleetStatus redactMessages(String replacement) {
+        return new FleetStatus(
+                source,
+                problems.stream()
+                        .map(problem -> problem.startsWith(PAUSED_PREFIX) ? PAUSED_PREFIX + replacement : problem)
+                        .toList(),
+                relays.stream()
+                        .map(relay -> relay.detail().isEmpty() ? relay : relay.withDetail(replacement))
+                        .toList(),
+                offices.stream()
+                        .map(office -> office.error().isEmpty() ? office : office.withError(replacement))
+                        .toList());
+    }
+
     private static List<String> listProblems(
             SourceStatus status, List<RelayStatus> relays, List<OfficeStatus> offices) {
         List<String> problems = new ArrayList<>();
         if (status.blockedReason() != null) {
-            problems.add("Delivery is paused: " + status.blockedReason());
+            problems.add(PAUSED_PREFIX + status.blockedReason());
         }
         if (relays.stream().noneMatch(relay -> relay.state() == RelayStatus.State.READY)) {
             problems.add(

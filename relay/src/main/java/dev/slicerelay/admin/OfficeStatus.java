@@ -78,6 +78,25 @@ public record OfficeStatus(
                 report.error());
     }
 
+    OfficeStatus withError(String newError) {
+        return new OfficeStatus(
+                office,
+                state,
+                connected,
+                relay,
+                position,
+                lagMillis,
+                silenceMillis,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                sentRowCount,
+                expectedRowCount,
+                repairedRowCount,
+                newError);
+    }
+
     private static State classifyOffice(PublishedState.OfficeRow row, History history) {
         SessionReport report = row.report();
         if (!row.hasToken()) {

@@ -25,6 +25,20 @@ public record RelayStatus(
         STOPPED
     }
 
+    RelayStatus withDetail(String newDetail) {
+        return new RelayStatus(
+                address,
+                state,
+                newDetail,
+                horizon,
+                lagMillis,
+                officeCount,
+                rowCount,
+                memoryBytes,
+                changesPerSecond,
+                deliveredRowsPerSecond);
+    }
+
     static RelayStatus of(PublishedState.RelayRow row, long officeCount) {
         RelayReport report = row.report();
         RelayOperations.RelayState state = report.state();

@@ -84,7 +84,8 @@ public final class Installer {
         }
     }
 
-    private Compilation compileRules(RulesFile rules) throws SQLException {
+    /** Compiles {@code rules} as {@link #install} would, and changes nothing. */
+    public Compilation compileRules(RulesFile rules) throws SQLException {
         try (Connection snapshot = Sessions.openSnapshotSession(source)) {
             return RulesCompiler.rebind(
                     snapshot,

@@ -9,7 +9,6 @@ import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Holdings;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +71,7 @@ final class LocalOperations implements RelayOperations {
     @Override
     public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer) {
         Ledger ledger = requireContents().ledger();
-        int tableIndex = findTable(ledger.getSchema(), table);
+        int tableIndex = ledger.getSchema().resolveTable(table);
         scanLedger(ledger, officeId, position, (index, key) -> {
             if (index == tableIndex) {
                 consumer.accept(PostgresText.formatKey(ledger.getSchema().getTable(index), key.get()));
@@ -85,7 +83,7 @@ final class LocalOperations implements RelayOperations {
     public RowExplanation explainRow(String officeId, String table, List<String> key) {
         Replica.Contents contents = requireContents();
         Schema schema = contents.ledger().getSchema();
-        int tableIndex = findTable(schema, table);
+        int tableIndex = schema.resolveTable(table);
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
         contents.readLock().lock();
         try {
@@ -145,22 +143,6 @@ final class LocalOperations implements RelayOperations {
             throw new IllegalStateException("the relay's log does not reach back to horizon " + position.horizon()
                     + " of office " + officeId + "; the office will be reconciled when it connects");
         }
-    }
-
-    private static int findTable(Schema schema, String name) {
-        List<String> names = schema.tables().stream().map(Table::getDisplayName).toList();
-        if (names.contains(name)) {
-            return names.indexOf(name);
-        }
-        int[] matches = IntStream.range(0, names.size())
-                .filter(index -> names.get(index).equalsIgnoreCase(name)
-                        || ("public." + names.get(index)).equalsIgnoreCase(name))
-                .toArray();
-        if (matches.length != 1) {
-            throw new ConfigurationException(
-                    "table \"" + name + "\" is not replicated; the rules reach " + String.join(", ", names));
-        }
-        return matches[0];
     }
 
     private Replica.Contents requireContents() {

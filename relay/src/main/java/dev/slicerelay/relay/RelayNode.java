@@ -5,6 +5,7 @@ import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.ChangeFeed;
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.delivery.DeliveryRuntime;
@@ -98,6 +99,11 @@ public final class RelayNode implements AutoCloseable {
         replica.setCheckpointListener(feed::setDurablePosition);
         RelayOperations operations = new LocalOperations(source, replica, hub, feed::requestRebuild);
         addResource(RelayServer.start(options.listen(), authenticator, hub, new CommandHandler(operations)));
+        if (options.http() != null) {
+            addResource(
+                    ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));
+            LOG.info("The console is at http://{}/", options.http());
+        }
         startFeed(source, replica, feed);
         publisher.start(operations);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);

@@ -34,7 +34,8 @@ public final class OfficeFloor {
     private record Difference(Path file, boolean gains, List<TableRows> tables) {
         void writeRows(Connection office, boolean inserts, FloorVariant variant) throws SQLException {
             for (TableRows table : inserts ? tables : tables.reversed()) {
-                List<String> indexDefinitions = variant == FloorVariant.REINDEXING ? table.dropIndexesIfLarge(office) : List.of();
+                List<String> indexDefinitions =
+                        variant == FloorVariant.REINDEXING ? table.dropIndexesIfLarge(office) : List.of();
                 if (inserts) {
                     table.insertRows(office);
                 } else {

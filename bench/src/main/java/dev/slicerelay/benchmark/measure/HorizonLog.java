@@ -15,8 +15,7 @@ public final class HorizonLog {
             FROM slicerelay.horizon WHERE number > ? ORDER BY number""";
 
     /** Keeps the horizons that have not been read yet. */
-    private static final String LEASE_STATEMENT =
-            """
+    private static final String LEASE_STATEMENT = """
             INSERT INTO slicerelay.journal_lease VALUES ('benchmark', ?, now() + interval '1 minute')
             ON CONFLICT (reader) DO UPDATE SET horizon = excluded.horizon, expires_at = excluded.expires_at
             RETURNING horizon""";
@@ -43,7 +42,11 @@ public final class HorizonLog {
                     row -> new Entry(row.getLong(1), row.getLong(2), row.getLong(3), List.of((Long[])
                             row.getArray(4).getArray())),
                     entries.isEmpty() ? -1 : entries.getLast().number()));
-            Queries.queryRows(connection, LEASE_STATEMENT, row -> row.getLong(1), entries.getLast().number());
+            Queries.queryRows(
+                    connection,
+                    LEASE_STATEMENT,
+                    row -> row.getLong(1),
+                    entries.getLast().number());
         }
     }
 

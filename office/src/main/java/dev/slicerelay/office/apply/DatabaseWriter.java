@@ -214,7 +214,7 @@ final class DatabaseWriter implements AutoCloseable {
         }
         ChangeApplier applier = new ChangeApplier(dialect, bound, work.pending(), mode, () -> {});
         applyRows(work, applier);
-        if (!saveExceptions(work) && !work.isDelivery()) {
+        if (!saveExceptions(work, bound, applier.getWriter()) && !work.isDelivery()) {
             return false;
         }
         // Rebuilding an index changes the version but no definition.
@@ -244,7 +244,7 @@ final class DatabaseWriter implements AutoCloseable {
                     .evictOrphans(migration.listUncheckedKeys());
         }
         migration.finishTables();
-        saveExceptions(work);
+        saveExceptions(work, bound, applier.getWriter());
         boolean needsRecount = !sameSchema || migration.hasRestoredObjects();
         long rowCount = needsRecount ? migration.countRows() : 0;
         commitWork(
@@ -276,8 +276,12 @@ final class DatabaseWriter implements AutoCloseable {
         }
     }
 
-    private boolean saveExceptions(Work work) throws SQLException {
-        return work.pending().isInTransaction() && work.pending().saveChanges(stateTables);
+    private boolean saveExceptions(Work work, BoundSchema bound, ChangeWriter writer) throws SQLException {
+        return work.pending().isInTransaction()
+                && work.pending()
+                        .saveChanges(
+                                stateTables,
+                                changes -> writer.readStoredImages(bound.getTable(changes.getFirst().table), changes));
     }
 
     private void commitWork(Work work, long rowCountDelta) throws SQLException {

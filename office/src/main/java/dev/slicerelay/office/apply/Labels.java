@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
@@ -12,7 +13,7 @@ final class Labels {
     private Labels() {}
 
     static String formatLabel(String table, List<String> values) {
-        return table + "(" + String.join(", ", values) + ")";
+        return ExceptionEntry.formatLabel(table, values);
     }
 
     static String formatLabel(Table table, byte[] key) {

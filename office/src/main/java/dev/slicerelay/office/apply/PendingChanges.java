@@ -221,7 +221,7 @@ final class PendingChanges implements AutoCloseable {
     }
 
     /** Makes the exception table equal to these changes, which must all be blocked. Returns whether it differed. */
-    boolean saveChanges(StateTables tables) throws SQLException {
+    boolean saveChanges(StateTables tables, SqlConsumer<List<Change>> storedImageReader) throws SQLException {
         SqlSession sql = getSession();
         long initialWriteCount = tables.getExceptionWriteCount();
         List<Integer> removed;
@@ -244,7 +244,10 @@ final class PendingChanges implements AutoCloseable {
                         modified.add(change);
                     }
                 }
-                tables.putExceptions(schema, modified);
+                if (!modified.isEmpty()) {
+                    storedImageReader.accept(modified);
+                    tables.putExceptions(schema, modified);
+                }
             });
         }
         sql.executeUpdate(

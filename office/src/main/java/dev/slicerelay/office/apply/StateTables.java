@@ -134,7 +134,8 @@ final class StateTables {
                             blockage.reason(),
                             blockage.blocker(),
                             blockage.definite(),
-                            Labels.formatLabel(schema.getTable(change.table), change.key))
+                            Labels.formatLabel(schema.getTable(change.table), change.key),
+                            change.storedImage != null)
                     .addBatch();
         }
         executeBatch(PUT_EXCEPTION, changes.size());
@@ -159,17 +160,20 @@ final class StateTables {
     OfficeDatabase.ExceptionPage readExceptionPage(Schema schema, long cursor, int limit) throws SQLException {
         long[] lastId = {cursor};
         List<ExceptionEntry> entries = session.queryList(
-                "SELECT id, table_index, row_key, state, reason, blocker FROM _slicerelay_exception WHERE id > ? ORDER BY id LIMIT ?",
+                "SELECT id, table_index, row_key, state, reason, blocker, image IS NULL, present FROM _slicerelay_exception WHERE id > ? ORDER BY id LIMIT ?",
                 result -> {
                     lastId[0] = result.getLong(1);
                     Table table = schema.getTable(result.getInt(2));
                     State state = State.valueOf(result.getString(4));
+                    ExceptionEntry.Effect upsertEffect =
+                            result.getBoolean(8) ? ExceptionEntry.Effect.OUTDATED : ExceptionEntry.Effect.MISSING;
                     return new ExceptionEntry(
                             table.getDisplayName(),
                             Labels.formatKey(table, result.getBytes(3)),
                             state,
                             result.getString(5),
-                            state == State.PARKED ? "" : result.getString(6));
+                            state == State.PARKED ? "" : result.getString(6),
+                            result.getBoolean(7) ? ExceptionEntry.Effect.EXTRA : upsertEffect);
                 },
                 cursor,
                 limit);

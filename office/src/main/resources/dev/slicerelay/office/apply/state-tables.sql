@@ -24,7 +24,8 @@ CREATE TABLE _slicerelay_exception (
     reason TEXT NOT NULL,
     blocker TEXT NOT NULL,
     definite BOOLEAN NOT NULL,
-    label TEXT NOT NULL
+    label TEXT NOT NULL,
+    present BOOLEAN NOT NULL
 );
 
 CREATE INDEX _slicerelay_exception_table ON _slicerelay_exception (table_index);

@@ -1,0 +1,67 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** What an office holds: its slice at its applied horizon, corrected by its parked, held and retained rows. */
+public record OfficeLedger(String office, long horizon, long rowCount, List<TableCounts> tables) {
+    /** The rows that the office holds in one table, and the table's exceptions. */
+    public record TableCounts(String table, long rowCount, long parkedCount, long heldCount, long retainedCount) {
+        private TableCounts addException(ExceptionEntry entry) {
+            int correction = switch (entry.effect()) {
+                case MISSING -> -1;
+                case OUTDATED -> 0;
+                case EXTRA -> 1;
+            };
+            return new TableCounts(
+                    table,
+                    rowCount + correction,
+                    parkedCount + (entry.state() == ExceptionEntry.State.PARKED ? 1 : 0),
+                    heldCount + (entry.state() == ExceptionEntry.State.HELD ? 1 : 0),
+                    retainedCount + (entry.state() == ExceptionEntry.State.RETAINED ? 1 : 0));
+        }
+    }
+
+    /** Corrects {@code sliceCounts}, the result of {@link RelayOperations#countLedgerRows}. */
+    public static OfficeLedger read(Source source, String officeId, Position position, Map<String, Long> sliceCounts)
+            throws SQLException {
+        Map<String, TableCounts> tables = new TreeMap<>();
+        sliceCounts.forEach((table, rowCount) -> tables.put(table, new TableCounts(table, rowCount, 0, 0, 0)));
+        OfficeExceptions.scanEntries(
+                source,
+                officeId,
+                (_, entry) -> tables.computeIfPresent(entry.table(), (_, counts) -> counts.addException(entry)));
+        return new OfficeLedger(
+                officeId,
+                position.horizon(),
+                tables.values().stream().mapToLong(TableCounts::rowCount).sum(),
+                List.copyOf(tables.values()));
+    }
+
+    /** Passes each key that the office holds in {@code table}, a display name, to {@code consumer}. */
+    public static void scanKeys(
+            Source source, FleetStatus fleet, String officeId, String table, Consumer<List<String>> consumer)
+            throws SQLException, IOException {
+        Map<List<String>, ExceptionEntry.Effect> effects = new LinkedHashMap<>();
+        OfficeExceptions.scanEntries(source, officeId, (_, entry) -> {
+            if (entry.table().equals(table)) {
+                effects.put(entry.key(), entry.effect());
+            }
+        });
+        new RelayCommands(source, fleet).listLedgerKeys(officeId, fleet.getPosition(officeId), table, key -> {
+            if (effects.remove(key) != ExceptionEntry.Effect.MISSING) {
+                consumer.accept(key);
+            }
+        });
+        effects.values().removeIf(effect -> effect == ExceptionEntry.Effect.MISSING);
+        effects.keySet().forEach(consumer);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.slicerelay.console;
+
+import dev.slicerelay.admin.DeliveryStatistics;
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.security.TlsIdentity;
+import dev.slicerelay.source.Source;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.compression.StandardCompressionOptions;
+import io.netty.handler.codec.http.HttpContentCompressor;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/** Serves the web console, the metrics and the health checks. One port accepts both HTTP and HTTPS. */
+public final class ConsoleServer implements AutoCloseable {
+    /** Leaves the process's file descriptors to offices. */
+    private static final int MAX_CONNECTION_COUNT = 256;
+
+    private final EventLoopGroup eventLoop =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("console", true), NioIoHandler.newFactory());
+    private final ChannelGroup connections = new DefaultChannelGroup(eventLoop.next());
+    private final Map<String, SslContext> tlsContexts = new HashMap<>();
+    private final Authenticator authenticator;
+    private final FleetMonitor monitor;
+    private final Routes routes;
+
+    private ConsoleServer(
+            Source source, Authenticator authenticator, RelayOperations operations, DeliveryStatistics statistics) {
+        this.authenticator = authenticator;
+        monitor = new FleetMonitor(source);
+        routes = new Routes(source, authenticator, operations, monitor, new Metrics(operations, statistics, monitor));
+    }
+
+    /** Listens on {@code address}, or throws {@link ConfigurationException}. */
+    public static ConsoleServer start(
+            Endpoint address,
+            Source source,
+            Authenticator authenticator,
+            RelayOperations operations,
+            DeliveryStatistics statistics) {
+        ConsoleServer server = new ConsoleServer(source, authenticator, operations, statistics);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(server.eventLoop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) throws GeneralSecurityException, SSLException {
+                        server.acceptConnection(channel);
+                    }
+                })
+                .bind(address.resolveAddress())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            server.close();
+            throw new ConfigurationException(
+                    "cannot serve HTTP on " + address + ": " + binding.cause(), binding.cause());
+        }
+        server.monitor.start();
+        return server;
+    }
+
+    @Override
+    public void close() {
+        monitor.close();
+        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void acceptConnection(Channel channel) throws GeneralSecurityException, SSLException {
+        if (connections.size() >= MAX_CONNECTION_COUNT) {
+            var _ = channel.close();
+            return;
+        }
+        connections.add(channel);
+        channel.pipeline()
+                .addLast(
+                        new OptionalSslHandler(getTlsContext()),
+                        new HttpServerCodec(),
+                        new HttpContentCompressor(StandardCompressionOptions.gzip()),
+                        new RequestHandler(routes));
+    }
+
+    private SslContext getTlsContext() throws GeneralSecurityException, SSLException {
+        TlsIdentity identity = authenticator.getSettings().identities().getLast();
+        SslContext context = tlsContexts.get(identity.computeFingerprint());
+        if (context == null) {
+            context = SslContextBuilder.forServer(identity.decodePrivateKey(), identity.decodeCertificate())
+                    .build();
+            tlsContexts.put(identity.computeFingerprint(), context);
+        }
+        return context;
+    }
+}

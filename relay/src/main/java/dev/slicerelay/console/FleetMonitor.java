@@ -1,0 +1,102 @@
+package dev.slicerelay.console;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.OfficeStatus;
+import dev.slicerelay.admin.RelayStatus;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the fleet's status periodically, so that the load on the source does not depend on the number of requests. */
+final class FleetMonitor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FleetMonitor.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final Duration MAX_AGE = Duration.ofSeconds(10);
+    private static final int MAX_SAMPLE_COUNT = 450;
+
+    private final Source source;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("fleet-monitor").daemon().factory());
+
+    // Guarded by this.
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private @Nullable FleetStatus fleet;
+    private long readNanos;
+
+    /** One point of the plots. The lags are those of the connected offices. */
+    record Sample(
+            long timeMillis,
+            long medianLagMillis,
+            long worstLagMillis,
+            long changesPerSecond,
+            long deliveredRowsPerSecond) {
+        static Sample of(FleetStatus fleet) {
+            long[] lags = fleet.offices().stream()
+                    .filter(OfficeStatus::connected)
+                    .mapToLong(OfficeStatus::lagMillis)
+                    .sorted()
+                    .toArray();
+            return new Sample(
+                    System.currentTimeMillis(),
+                    lags.length == 0 ? 0 : lags[lags.length / 2],
+                    lags.length == 0 ? 0 : lags[lags.length - 1],
+                    fleet.relays().stream()
+                            .mapToLong(RelayStatus::changesPerSecond)
+                            .max()
+                            .orElse(0),
+                    fleet.relays().stream()
+                            .mapToLong(RelayStatus::deliveredRowsPerSecond)
+                            .sum());
+        }
+    }
+
+    FleetMonitor(Source source) {
+        this.source = source;
+    }
+
+    void start() {
+        var _ = timer.scheduleWithFixedDelay(this::readFleet, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns the latest status, or nothing if the source has not answered recently. */
+    synchronized Optional<FleetStatus> findFleet() {
+        return Optional.ofNullable(fleet).filter(_ -> System.nanoTime() - readNanos < MAX_AGE.toNanos());
+    }
+
+    synchronized List<Sample> listSamples() {
+        return List.copyOf(samples);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private void readFleet() {
+        try {
+            recordFleet(FleetStatus.read(source));
+        } catch (SQLException | RuntimeException e) {
+            // The change feed logs an unusable source, and findFleet reports it to the console and the metrics.
+            LOG.debug("Cannot read the fleet's status", e);
+        }
+    }
+
+    private synchronized void recordFleet(FleetStatus latest) {
+        fleet = latest;
+        readNanos = System.nanoTime();
+        samples.add(Sample.of(latest));
+        if (samples.size() > MAX_SAMPLE_COUNT) {
+            samples.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package dev.slicerelay.console;
+
+import dev.slicerelay.model.ConfigurationException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An HTTP GET request.
+ *
+ * @param authorization the Authorization header, or empty
+ * @param confidential whether the connection uses TLS or comes from the loopback interface
+ */
+record Request(String path, Map<String, List<String>> parameters, String authorization, boolean confidential) {
+    String getParameter(String name) {
+        List<String> values = parameters.getOrDefault(name, List.of());
+        if (values.size() != 1) {
+            throw new ConfigurationException(
+                    "expected one value of the parameter '" + name + "', found " + values.size());
+        }
+        return values.getFirst();
+    }
+}

@@ -1,0 +1,121 @@
+package dev.slicerelay.console;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.KeyText;
+import dev.slicerelay.admin.OfficeLedger;
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The console's resources. Anything that can contain a row's key or value needs the administrator's password. */
+final class Routes {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final String REDACTED = "Sign in to see the message.";
+    private static final Pattern ASSET_PATH = Pattern.compile("/([a-z]+\\.(html|css|js|svg))");
+    private static final Map<String, String> CONTENT_TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+    private final Source source;
+    private final Authenticator authenticator;
+    private final RelayOperations operations;
+    private final FleetMonitor monitor;
+    private final Metrics metrics;
+
+    private record FleetView(
+            boolean confidential,
+            boolean signedIn,
+            @Nullable FleetStatus fleet,
+            List<FleetMonitor.Sample> samples) {}
+
+    Routes(
+            Source source,
+            Authenticator authenticator,
+            RelayOperations operations,
+            FleetMonitor monitor,
+            Metrics metrics) {
+        this.source = source;
+        this.authenticator = authenticator;
+        this.operations = operations;
+        this.monitor = monitor;
+        this.metrics = metrics;
+    }
+
+    Response handleRequest(Request request) throws IOException {
+        return switch (request.path()) {
+            case "/livez", "/healthz" -> Response.ofText(200, "ok");
+            case "/readyz" ->
+                operations.getState().ready() ? Response.ofText(200, "ready") : Response.ofText(503, "not ready");
+            case "/metrics" -> new Response(200, Metrics.CONTENT_TYPE, metrics.formatMetrics());
+            case "/api/fleet" -> getFleet(request);
+            case "/api/ledger" -> readRowData(request, () -> readLedger(request.getParameter("office")));
+            case "/api/exceptions" ->
+                readRowData(request, () -> ExceptionSummary.read(source, request.getParameter("office")));
+            case "/api/explain" ->
+                readRowData(
+                        request,
+                        () -> operations.explainRow(
+                                request.getParameter("office"),
+                                request.getParameter("table"),
+                                KeyText.parseKey(request.getParameter("key"))));
+            case "/" -> readAsset("/index.html");
+            default -> readAsset(request.path());
+        };
+    }
+
+    private boolean isSignedIn(Request request) {
+        return request.confidential()
+                && request.authorization().startsWith(BEARER_PREFIX)
+                && !authenticator.isExpired()
+                && authenticator
+                        .getSettings()
+                        .matchesAdminPassword(request.authorization().substring(BEARER_PREFIX.length()));
+    }
+
+    private Response readRowData(Request request, Callable<Object> reader) {
+        if (!request.confidential()) {
+            return Response.ofText(403, "Row data requires TLS. Use https:// with the same host and port.");
+        } else if (!isSignedIn(request)) {
+            return Response.ofText(401, "Row data requires the password that 'slicerelay console-password' prints.");
+        }
+        try {
+            return Response.ofJson(reader.call());
+        } catch (Exception e) {
+            return Response.ofText(e instanceof ConfigurationException ? 400 : 503, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private OfficeLedger readLedger(String officeId) throws SQLException {
+        Position position = monitor.findFleet()
+                .orElseThrow(() -> new IllegalStateException("the relay cannot read the source"))
+                .getPosition(officeId);
+        return OfficeLedger.read(source, officeId, position, operations.countLedgerRows(officeId, position));
+    }
+
+    private Response getFleet(Request request) {
+        boolean signedIn = isSignedIn(request);
+        FleetStatus fleet = monitor.findFleet()
+                .map(status -> signedIn ? status : status.redactMessages(REDACTED))
+                .orElse(null);
+        return Response.ofJson(new FleetView(request.confidential(), signedIn, fleet, monitor.listSamples()));
+    }
+
+    private static Response readAsset(String path) throws IOException {
+        Matcher matcher = ASSET_PATH.matcher(path);
+        try (InputStream input = matcher.matches() ? Routes.class.getResourceAsStream(matcher.group(1)) : null) {
+            return input == null
+                    ? Response.ofText(404, "not found")
+                    : new Response(200, CONTENT_TYPES.get(matcher.group(2)) + "; charset=utf-8", input.readAllBytes());
+        }
+    }
+}
