@@ -1,17 +1,16 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.benchmark.Benchmark;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.testkit.Launcher;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.benchmark.Benchmark;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchmarkTest {
     @TempDir
@@ -21,11 +20,14 @@ class BenchmarkTest {
     void smokeProfileDeliversEveryChangeAndVerifiesEveryOffice() throws IOException {
         StringWriter output = new StringWriter();
 
-        int exitStatus = Benchmark.createCommandLine().setOut(new PrintWriter(output)).execute("smoke", "--output-dir", outputDirectory.toString());
+        int exitStatus = Benchmark.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("smoke", "--output-dir", outputDirectory.toString());
 
         assertThat(exitStatus).isZero();
         assertThat(output.toString().lines().toList().getLast()).startsWith("reassignment time: ");
-        JsonNode result = new ObjectMapper().readTree(outputDirectory.resolve("result.json").toFile());
+        JsonNode result = new ObjectMapper()
+                .readTree(outputDirectory.resolve("result.json").toFile());
         assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(12);
         assertThat(result.at("/scenarios/peak/lag/sampleCount").asLong()).isPositive();
         assertThat(result.findValues("undeliveredCount")).allMatch(count -> count.asLong() == 0);
@@ -39,7 +41,8 @@ class BenchmarkTest {
     void unknownScenarioIsRefusedBeforeAnythingStarts() {
         StringWriter errors = new StringWriter();
 
-        int exitStatus = Benchmark.createCommandLine().setErr(new PrintWriter(errors)).execute("smoke", "--scenarios", "peek");
+        int exitStatus =
+                Benchmark.createCommandLine().setErr(new PrintWriter(errors)).execute("smoke", "--scenarios", "peek");
 
         assertThat(exitStatus).isEqualTo(2);
         assertThat(errors.toString()).contains("unknown scenario peek");

@@ -41,6 +41,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class ClusterFixture implements AfterEachCallback {
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
+    /** The warning of an office whose relay or link has failed. */
+    public static final String LOST_RELAY = "Lost the connection to relay";
 
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(40);
 
@@ -48,7 +50,8 @@ public final class ClusterFixture implements AfterEachCallback {
     private final LocalCluster cluster;
     private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
     /** An office may start before its relay is ready. */
-    private final List<Pattern> allowedWarnings = new ArrayList<>(List.of(Pattern.compile("Cannot connect to relay")));
+    private final List<Pattern> allowedWarnings = new ArrayList<>(
+            List.of(Pattern.compile("Cannot connect to relay|the relay is not current with the source")));
 
     private @Nullable CommitRecorder recorder;
     private String rulesText = "";

@@ -50,6 +50,7 @@ class RefusedRowsTest {
                 .anyMatch(reason -> reason.contains("name is blocked"));
 
         RelayProcess relay = cluster.getRelays().getFirst();
+        fixture.allowWarning(ClusterFixture.LOST_RELAY);
         relay.kill();
         FileTrees.deleteTree(relay.getDataDirectory());
         fixture.commitSql("UPDATE price SET amount = 9");

@@ -33,6 +33,7 @@ class RetentionTest {
                 "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
         fixture.awaitExactSlices();
 
+        fixture.allowWarning(ClusterFixture.LOST_RELAY);
         darkOffice.kill();
         paused.pause();
         fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = 'moved' WHERE id IN (3, 7)");
@@ -51,8 +52,8 @@ class RetentionTest {
         paused.kill();
         fixture.commitSql(ShopSchema.formatCustomerInsert(1, 20_000));
         JsonNode status = fixture.readJson("status");
-        assertThat(status.findPath("journal_bytes").asLong()).as("%s", status).isGreaterThan(1_000_000);
-        assertThat(status.findPath("journal_age_seconds").asDouble())
+        assertThat(status.findPath("journalBytes").asLong()).as("%s", status).isGreaterThan(1_000_000);
+        assertThat(status.findPath("journalAgeMillis").asDouble())
                 .as("%s", status)
                 .isPositive();
     }

@@ -38,6 +38,7 @@ class TransactionBoundaryTest {
             fixture.awaitExactSlices();
             assertThat(readNames(office, "customer")).containsExactly("Ada", "early", "Gus");
 
+            fixture.allowWarning(ClusterFixture.LOST_RELAY);
             relay.restart();
             fixture.commitSql("UPDATE customer SET name = 'restarted' WHERE id = 2");
             fixture.awaitExactSlices();

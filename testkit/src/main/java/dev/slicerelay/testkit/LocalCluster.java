@@ -168,13 +168,18 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    public List<String> findUnexpectedExits() {
+        return getNodes().stream()
+                .filter(NodeProcess::hasExitedUnexpectedly)
+                .map(node -> node.getName() + " exited unexpectedly")
+                .toList();
+    }
+
     /** Lists the nodes that exited by themselves, and the log warnings that match none of {@code allowedWarnings}. */
     public List<String> findNodeFailures(List<Pattern> allowedWarnings) {
-        List<String> failures = new ArrayList<>();
+        List<String> failures = new ArrayList<>(findUnexpectedExits());
         for (NodeProcess node : getNodes()) {
-            if (node.hasExitedUnexpectedly()) {
-                failures.add(node.getName() + " exited unexpectedly");
-            }
+
             node.readWarnings().stream()
                     .filter(line -> allowedWarnings.stream()
                             .noneMatch(pattern -> pattern.matcher(line).find()))

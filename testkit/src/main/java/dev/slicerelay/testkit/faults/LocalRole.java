@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +22,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "local", description = "Runs the source, relays, offices and faults on this machine.")
 final class LocalRole extends FaultTestRole {
+    /** All faults heal after each round, so that a later restart cannot hide a node that is stuck. */
+    private static final int FAULTS_PER_ROUND = 25;
+
     @Mixin
     private WorkloadOptions workloadOptions;
 
@@ -67,7 +72,7 @@ final class LocalRole extends FaultTestRole {
                 workload.startWriters();
                 startRelays(cluster, server.getPort());
                 startOffices(cluster, offices, workload.getOfficeIds());
-                injectFaults(cluster, workload, report);
+                injectFaults(cluster, workload, offices, report);
             }
             report.logEvent("writes and faults have ended");
             offices.checkPromises();
@@ -108,7 +113,8 @@ final class LocalRole extends FaultTestRole {
                 (relay, proxies) -> faults.addAll(FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies)));
     }
 
-    private void injectFaults(LocalCluster cluster, ScenarioWorkload workload, RunReport report) {
+    private void injectFaults(
+            LocalCluster cluster, ScenarioWorkload workload, ObservedOffices offices, RunReport report) {
         List<String> soakedNodes = List.of(
                 cluster.getRelays().getFirst().getName(),
                 cluster.getOffices().getFirst().getName());
@@ -119,14 +125,23 @@ final class LocalRole extends FaultTestRole {
         }
         Instant startTime = Instant.now();
         Optional<ResourceSampler> sampler = soak ? Optional.of(new ResourceSampler(cluster, report)) : Optional.empty();
-        try (FaultInjector _ = new FaultInjector(faults, concurrency, workloadOptions.seed, report);
-                BackgroundTasks sampling = new BackgroundTasks(report)) {
+        try (BackgroundTasks sampling = new BackgroundTasks(report)) {
             sampler.ifPresent(present -> sampling.startPeriodicTask(ResourceSampler.INTERVAL, present::takeSamples));
-            runUntil(
-                    cluster,
-                    report,
-                    () -> workload.isComplete(startTime)
-                            && (concurrency == 0 || report.getCount(FaultInjector.COUNTER) >= faultCount));
+            BooleanSupplier isComplete = () -> workload.isComplete(startTime)
+                    && (concurrency == 0 || report.getCount(FaultInjector.COUNTER) >= faultCount);
+            SplittableRandom seeds = new SplittableRandom(~workloadOptions.seed);
+            while (!report.hasFailed() && !isComplete.getAsBoolean()) {
+                long roundEnd = report.getCount(FaultInjector.COUNTER) + FAULTS_PER_ROUND;
+                try (FaultInjector _ =
+                        new FaultInjector(faults, concurrency, seeds, offices::countObservedStates, report)) {
+                    runUntil(
+                            cluster,
+                            report,
+                            () -> isComplete.getAsBoolean() || report.getCount(FaultInjector.COUNTER) >= roundEnd);
+                }
+                offices.checkConvergence();
+                cluster.findUnexpectedExits().forEach(report::addFailure);
+            }
         }
         sampler.ifPresent(ResourceSampler::checkGrowth);
     }

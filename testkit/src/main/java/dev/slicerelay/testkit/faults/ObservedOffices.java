@@ -64,17 +64,30 @@ final class ObservedOffices implements AutoCloseable {
         return exists ? officeServer.getDatabase(name) : officeServer.createDatabase(name);
     }
 
-    /** Checks that the offices converge in time, then every observed state. Writes and faults must have ended. */
-    void checkPromises() {
+    long countObservedStates() {
+        return observers.values().stream()
+                .mapToLong(OfficeObserver::getStateCount)
+                .sum();
+    }
+
+    /** Checks that every office applies, in time, what has committed so far. Faults must have healed. */
+    void checkConvergence() {
         long startNanos = System.nanoTime();
         List<String> arguments = new ArrayList<>(List.of("wait", "--timeout", CONVERGENCE_TIMEOUT));
         observers.keySet().forEach(office -> arguments.addAll(List.of("--office", office.getOfficeId())));
         CommandResult wait = cluster.runCommand(arguments.toArray(String[]::new));
-        report.addCount("milliseconds to converge", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        report.logEvent("wait took " + millis + " ms");
+        report.recordMaximum("milliseconds to converge, at most", millis);
         if (wait.exitStatus() != 0) {
             report.addFailure("The offices did not converge within " + CONVERGENCE_TIMEOUT + ": " + wait.stdout()
                     + wait.stderr());
         }
+    }
+
+    /** Checks convergence, every observed state and the final state. Writes and faults must have ended. */
+    void checkPromises() {
+        checkConvergence();
         observers.values().forEach(OfficeObserver::close);
         observers.keySet().forEach(this::checkHistory);
         observers.keySet().forEach(this::checkFinalState);

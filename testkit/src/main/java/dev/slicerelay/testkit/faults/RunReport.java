@@ -36,6 +36,10 @@ final class RunReport {
         counters.merge(counterName, amount, Long::sum);
     }
 
+    synchronized void recordMaximum(String counterName, long value) {
+        counters.merge(counterName, value, Math::max);
+    }
+
     synchronized long getCount(String counterName) {
         return counters.getOrDefault(counterName, 0L);
     }

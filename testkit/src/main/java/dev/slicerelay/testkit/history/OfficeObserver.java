@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class OfficeObserver implements AutoCloseable {
     private final TrackedRows trackedRows = new TrackedRows();
     private final CompletableFuture<Void> loop;
     private final Lock lock = new ReentrantLock(true);
+    private final AtomicLong stateCount = new AtomicLong();
     private volatile boolean closed;
     private @Nullable OfficeStateReader reader;
     private String previousDigests = "";
@@ -53,6 +55,10 @@ public final class OfficeObserver implements AutoCloseable {
                     closeReader();
                 },
                 Thread.ofPlatform().daemon().name("observer")::start);
+    }
+
+    public long getStateCount() {
+        return stateCount.get();
     }
 
     /** Runs {@code restoreFiles} with no connection open. The next state may be older than the previous one. */
@@ -83,6 +89,7 @@ public final class OfficeObserver implements AutoCloseable {
                 FileTrees.appendLine(
                         logFile, trackedRows.replaceRows(new HashSet<>(rows)) + STATE + digests + " " + Instant.now());
                 previousDigests = digests;
+                stateCount.incrementAndGet();
             }
         } catch (SQLException e) {
             // Reads fail while the office's server is down or a migration holds its locks.
