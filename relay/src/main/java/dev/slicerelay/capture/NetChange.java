@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
  * leaves for each key at most the version before the batch (negative) and the version after it (positive).
  *
- * <p>Past the memory limit, the counts are partitioned into files by key, and each file is then reduced by itself.
+ * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by itself.
  */
 final class NetChange implements Closeable {
     private static final int PARTITION_BITS = 6;
@@ -56,6 +56,10 @@ final class NetChange implements Closeable {
 
     void addImage(int table, byte[] image, int count) throws IOException {
         TableBytes row = new TableBytes(table, image);
+        if (!partitions.isEmpty()) {
+            spillEntry(row, count);
+            return;
+        }
         int previousCount = counts.addTo(row, count);
         if (previousCount == 0) {
             memoryBytes += image.length + ENTRY_OVERHEAD_BYTES;
@@ -74,7 +78,6 @@ final class NetChange implements Closeable {
             emitCounts(sink, skippedTables);
             return;
         }
-        spillCounts();
         for (SpillFile partition : partitions) {
             try (NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1)) {
                 partition.replayEntries(reduced);
@@ -111,12 +114,14 @@ final class NetChange implements Closeable {
             partitions.add(new SpillFile(spillDirectory));
         }
         for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
-            TableBytes row = entry.getKey();
-            int partition = (extractKey(row).hash >>> (depth * PARTITION_BITS)) & (PARTITION_COUNT - 1);
-            partitions.get(partition).appendEntry(row.table, row.bytes, entry.getIntValue());
+            spillEntry(entry.getKey(), entry.getIntValue());
         }
         counts.clear();
-        memoryBytes = 0;
+    }
+
+    private void spillEntry(TableBytes row, int count) throws IOException {
+        int partition = (extractKey(row).hash >>> (depth * PARTITION_BITS)) & (PARTITION_COUNT - 1);
+        partitions.get(partition).appendEntry(row.table, row.bytes, count);
     }
 
     private TableBytes extractKey(TableBytes row) {

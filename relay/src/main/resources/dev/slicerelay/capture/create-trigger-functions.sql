@@ -1,18 +1,35 @@
+CREATE FUNCTION slicerelay.format_row(image record) RETURNS text LANGUAGE plpgsql STRICT
+SET DateStyle = ISO SET extra_float_digits = 3 AS $$
+BEGIN
+    RETURN pg_catalog.textin(pg_catalog.record_out(image));
+END $$;
+
 -- The segment's name is part of the function bodies, so a writer performs no look-up. Replacing a function takes no
 -- lock that a writer needs. The bodies name no column and qualify every name, and record_out bypasses user-defined casts.
 CREATE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     template text := 'CREATE OR REPLACE FUNCTION slicerelay.%I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L';
-    basic_settings text := 'SET DateStyle = ISO SET extra_float_digits = 3';
-    all_settings text := basic_settings || $sql$ SET TimeZone = 'UTC' SET IntervalStyle = postgres SET bytea_output = hex
-        SET lc_monetary = 'C' SET quote_all_identifiers = off SET search_path = pg_catalog, pg_temp$sql$;
+    all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
+        SET IntervalStyle = postgres SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
+        SET search_path = pg_catalog, pg_temp$sql$;
     insert_prefix text := format(
         'INSERT INTO slicerelay.journal_%s VALUES (pg_catalog.pg_current_xact_id(), TG_RELID', segment);
-    body text := format('BEGIN %s, pg_catalog.textin(pg_catalog.record_out(OLD)),
-        pg_catalog.textin(pg_catalog.record_out(NEW))); RETURN NULL; END', insert_prefix);
+    insert_images text := insert_prefix
+        || ', pg_catalog.textin(pg_catalog.record_out(OLD)), pg_catalog.textin(pg_catalog.record_out(NEW)))';
 BEGIN
-    EXECUTE format(template, 'capture_1', basic_settings, body);
-    EXECUTE format(template, 'capture_2', all_settings, body);
+    -- Testing for the usual settings is cheaper than setting them.
+    EXECUTE format(template, 'capture_1', '', format($sql$
+        BEGIN
+            IF pg_catalog.starts_with(pg_catalog.current_setting('DateStyle'), 'ISO')
+                AND pg_catalog.current_setting('extra_float_digits')::pg_catalog.int4 OPERATOR(pg_catalog.>) 0
+            THEN
+                %s;
+            ELSE
+                %s, slicerelay.format_row(OLD), slicerelay.format_row(NEW));
+            END IF;
+            RETURN NULL;
+        END $sql$, insert_images, insert_prefix));
+    EXECUTE format(template, 'capture_2', all_settings, format('BEGIN %s; RETURN NULL; END', insert_images));
     -- Virtual generated columns are NULL in OLD and NEW. A record with no image makes relays copy the table.
     EXECUTE format(template, 'capture_3', all_settings, format($sql$
         DECLARE

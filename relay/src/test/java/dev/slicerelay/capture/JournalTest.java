@@ -1,5 +1,11 @@
 package dev.slicerelay.capture;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import dev.slicerelay.testkit.TcpProxy;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -81,6 +87,48 @@ class JournalTest {
             assertThatThrownBy(() -> reader.readBatches(connection, horizons, new BitSet(), batches::add))
                     .isInstanceOf(JournalReader.JournalGapException.class);
             assertThat(batches).isEmpty();
+        }
+    }
+
+    @Test
+    void copiesSeveralPageRangesAndReadsBacklogOfLargeBatches() throws SQLException {
+        database.execute("""
+                ALTER TABLE item ADD payload text, SET (fillfactor = 25);
+                INSERT INTO item SELECT id, 0, repeat(md5(id::text), 30) FROM generate_series(2, 10000) id""");
+        try (TestFeed feed = TestFeed.start(database)) {
+            feed.stopFeed();
+            List<Position> positions = new ArrayList<>(List.of(feed.sink.getPosition()));
+            for (String statement : List.of("UPDATE item SET version = 1", "SELECT", "DELETE FROM item WHERE id > 10")) {
+                database.execute(statement);
+                positions.add(Horizons.appendHorizon(feed.source));
+            }
+            feed.resumeFeed();
+            feed.assertCopies();
+            assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).isEqualTo(positions);
+        }
+    }
+
+    @Test
+    void pinsHorizonOverSlowLinkWhileFeedAppends() throws Exception {
+        AtomicBoolean stopped = new AtomicBoolean();
+        int port = PostgresServer.getShared().getPort();
+        try (TestFeed feed = TestFeed.start(database); ExecutorService executor = Executors.newSingleThreadExecutor();
+                TcpProxy proxy = TcpProxy.start(port);
+                Source distant = Source.open(database.jdbcUrl().replace(":" + port, ":" + proxy.getPort()))) {
+            Future<?> writer = executor.submit(() -> {
+                while (!stopped.get()) {
+                    database.execute("DO 'BEGIN FOR i IN 1..200 LOOP UPDATE item SET version = i; COMMIT; PERFORM pg_sleep(0.002); END LOOP; END'");
+                }
+            });
+            proxy.setDelay(Duration.ofMillis(25));
+            try (PinnedHorizon pinned = PinnedHorizon.open(distant)) {
+                TestFeed.waitUntil(() -> feed.sink.getPosition().horizon() > pinned.getPosition().horizon());
+                assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).contains(pinned.getPosition());
+            } finally {
+                stopped.set(true);
+            }
+            writer.get();
+            feed.assertCopies();
         }
     }
 

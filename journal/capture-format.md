@@ -1,0 +1,50 @@
+# Capture format: row images or keys
+
+## Problem
+
+A trigger can journal whole rows, or only keys, in which case the transaction that creates a horizon reads the rows under
+its snapshot and stores them. Images have two traps: record order is not version order, and the writer's settings change
+the text. Keys avoid the first and were expected to be much cheaper for writers (T10: keep 75% of durable throughput).
+
+## Prototypes
+
+Commit f44d2d7 has the script. PostgreSQL 15, 8 cores shared with other builds (load 2 to 10), so throughput is noisy and
+server CPU per transaction is the steadier figure. 300,000 rows of eight columns; durable single-row updates from 192
+clients for 5 s; three alternating rounds. "Bulk" is one update of all rows, and "batch" is producing and reading its batch.
+
+| Variant | Transactions/s | CPU µs each | Bulk s | Batch s |
+|---|---|---|---|---|
+| No trigger | 18,280 / 18,463 / 15,690 | 273–285 | 1.3–1.6 | |
+| Keys | 14,436 / 13,657 / 11,149 | 368–399 | 3.7–4.3 | 1.82–1.96 |
+| Images, writer's settings (inexact) | 14,251 / 12,257 / 10,802 | 390–447 | 4.5–5.3 | 0.21–0.31 |
+| Images, two settings tested | 13,061 / 12,159 / 11,209 | 419–434 | 4.8–6.4 | 0.25–0.28 |
+| Images, seven `SET` clauses | 12,994 / 10,462 / 12,158 | 439–493 | 5.8–7.2 | 0.30 |
+
+The guess about keys was wrong. Most of the cost is the trigger call and the indexed insert, which keys pay too: they save
+about a tenth of a transaction's CPU, and make the batch six times slower, on the source and on the path of every change.
+They also need a trigger body that names columns, which a rename breaks, and a horizon that waits for table locks.
+
+## Decision
+
+Images. `NetChange` cancels equal old and new images, which needs no order. Each table gets the cheapest exact function:
+
+1. Common types: test `DateStyle` and `extra_float_digits`, and set them only for a writer with unusual values. The relay
+   normalizes time zones, and cancels images after parsing them.
+2. Any other type: eight `SET` clauses.
+3. Virtual generated columns (PostgreSQL 18), which triggers do not see: dynamic SQL that evaluates them.
+
+A second run at load 40 to 49 compared the first two with an earlier form of the first, which had two `SET` clauses.
+The tested variant in this run had a slightly simpler condition than the product's.
+
+| Variant | Transactions/s, sorted | CPU µs each |
+|---|---|---|
+| No trigger | 11,884 / 12,027 / 12,716 | 290–298 |
+| Two settings tested | 8,956 / 9,118 / 9,716 | 386–446 |
+| Two `SET` clauses | 8,365 / 8,432 / 9,283 | 430–466 |
+| Eight `SET` clauses | 8,382 / 8,463 / 8,569 | 456–465 |
+
+Two clauses cost almost as much as eight, so testing replaced them. With it, writers kept 66 to 71% in the first run and
+76% (medians) in the second. T10 is borderline on a CPU-bound source, and keys (71 to 79%) would be too.
+
+The journal segment's name is written into the function body, and rotation replaces the function, so that writers do not
+look up the active segment. The alternative was not measured.
