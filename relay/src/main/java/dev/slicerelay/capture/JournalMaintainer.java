@@ -131,5 +131,11 @@ final class JournalMaintainer implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+        try {
+            // Closing the connection pool under a running statement would log a stack trace.
+            var _ = executor.awaitTermination(1, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

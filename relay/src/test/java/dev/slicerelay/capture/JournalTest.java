@@ -1,11 +1,5 @@
 package dev.slicerelay.capture;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import dev.slicerelay.testkit.TcpProxy;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +10,7 @@ import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.TcpProxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,6 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,13 +97,16 @@ class JournalTest {
         try (TestFeed feed = TestFeed.start(database)) {
             feed.stopFeed();
             List<Position> positions = new ArrayList<>(List.of(feed.sink.getPosition()));
-            for (String statement : List.of("UPDATE item SET version = 1", "SELECT", "DELETE FROM item WHERE id > 10")) {
+            for (String statement :
+                    List.of("UPDATE item SET version = 1", "SELECT", "DELETE FROM item WHERE id > 10")) {
                 database.execute(statement);
                 positions.add(Horizons.appendHorizon(feed.source));
             }
             feed.resumeFeed();
             feed.assertCopies();
-            assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).isEqualTo(positions);
+            assertThat(feed.sink.getCommits())
+                    .map(RecordingSink.Commit::position)
+                    .isEqualTo(positions);
         }
     }
 
@@ -112,18 +114,23 @@ class JournalTest {
     void pinsHorizonOverSlowLinkWhileFeedAppends() throws Exception {
         AtomicBoolean stopped = new AtomicBoolean();
         int port = PostgresServer.getShared().getPort();
-        try (TestFeed feed = TestFeed.start(database); ExecutorService executor = Executors.newSingleThreadExecutor();
+        try (TestFeed feed = TestFeed.start(database);
+                ExecutorService executor = Executors.newSingleThreadExecutor();
                 TcpProxy proxy = TcpProxy.start(port);
-                Source distant = Source.open(database.jdbcUrl().replace(":" + port, ":" + proxy.getPort()))) {
+                Source distant = Source.open(proxy.routeDatabase(database).jdbcUrl())) {
             Future<?> writer = executor.submit(() -> {
                 while (!stopped.get()) {
-                    database.execute("DO 'BEGIN FOR i IN 1..200 LOOP UPDATE item SET version = i; COMMIT; PERFORM pg_sleep(0.002); END LOOP; END'");
+                    database.execute(
+                            "DO 'BEGIN FOR i IN 1..200 LOOP UPDATE item SET version = i; COMMIT; PERFORM pg_sleep(0.002); END LOOP; END'");
                 }
             });
             proxy.setDelay(Duration.ofMillis(25));
             try (PinnedHorizon pinned = PinnedHorizon.open(distant)) {
-                TestFeed.waitUntil(() -> feed.sink.getPosition().horizon() > pinned.getPosition().horizon());
-                assertThat(feed.sink.getCommits()).map(RecordingSink.Commit::position).contains(pinned.getPosition());
+                TestFeed.waitUntil(() ->
+                        feed.sink.getPosition().horizon() > pinned.getPosition().horizon());
+                assertThat(feed.sink.getCommits())
+                        .map(RecordingSink.Commit::position)
+                        .contains(pinned.getPosition());
             } finally {
                 stopped.set(true);
             }
