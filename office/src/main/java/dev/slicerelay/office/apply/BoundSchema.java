@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply;
 
+import java.util.BitSet;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -89,17 +91,23 @@ final class BoundSchema {
         return tablesWithUncheckedKeys;
     }
 
-    /** Returns the declared foreign keys, local ones included, that {@code operation} on {@code table} can violate. */
-    List<LocalForeignKey> listViolableKeys(BoundTable table, Operation operation) {
+    /** Returns the declared foreign keys, local ones included, that {@code operation} on {@code table} can violate.
+ *
+ * @param changedColumns the columns that an update writes, or null for all
+ */
+List<LocalForeignKey> listViolableKeys(BoundTable table, Operation operation, @Nullable BitSet changedColumns) {
+// A local column may be generated from any other.
+Predicate<List<String>> isWritten = names -> findColumns(table, names).stream().anyMatch(column ->
+    !table.getTable().keyColumns().contains(column) && (column < 0 || changedColumns == null || changedColumns.get(column)));
         TableName name = table.getLocal().name();
         return switch (operation) {
             case INSERT -> catalog.getForeignKeysFrom(name);
             case DELETE -> catalog.getForeignKeysTo(name);
             case UPDATE ->
                 Stream.concat(
-                                catalog.getForeignKeysFrom(name).stream(),
+                                catalog.getForeignKeysFrom(name).stream().filter(key -> isWritten.test(key.childColumns())),
                                 catalog.getForeignKeysTo(name).stream()
-                                        .filter(key -> !isKey(table, findColumns(table, key.parentColumns()))))
+                                        .filter(key -> isWritten.test(key.parentColumns())))
                         .toList();
         };
     }

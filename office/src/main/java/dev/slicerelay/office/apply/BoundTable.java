@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply;
 
+import java.util.regex.Pattern;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -46,8 +48,8 @@ final class BoundTable {
             boolean defersDelete,
             boolean defersUpdate) {}
 
-    private static final java.util.regex.Pattern BYTEWISE_TYPE =
-            java.util.regex.Pattern.compile("text|uuid|character varying[(\\d)]*");
+    private static final Pattern BYTEWISE_TYPE =
+            Pattern.compile("text|uuid|character varying[(\\d)]*");
 
     private final Schema schema;
     private final int index;

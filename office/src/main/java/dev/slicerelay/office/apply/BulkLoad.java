@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply;
 
+import java.util.BitSet;
+import java.util.stream.LongStream;
+
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
@@ -31,17 +34,13 @@ final class BulkLoad {
     private final Dialect dialect;
     private final BoundSchema schema;
     private final boolean validatesAnyTable;
-    private final Map<ChunkGroup, Long> rowCounts = new HashMap<>();
-    private final Set<ChunkGroup> startedGroups = new HashSet<>();
-    private final List<String> indexStatements = new ArrayList<>();
+    /** The rows of each group, which is one operation on one table. */
+private final long[] rowCounts;
+private final BitSet startedGroups = new BitSet();
+    private final Set<String> indexStatements = new LinkedHashSet<>();
     private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
 
-    /** The deletes of a table, or its inserts and updates. */
-    private record ChunkGroup(int table, boolean isDelete) {
-        ChunkGroup(Message.Chunk chunk) {
-            this(chunk.table(), chunk.operation() == Operation.DELETE);
-        }
-    }
+    
 
     BulkLoad(Dialect dialect, BoundSchema schema, Iterable<Message.Chunk> chunks, long storedRowCount)
             throws SQLException {
@@ -50,12 +49,11 @@ final class BulkLoad {
         if (!dialect.allowsBulkMode()) {
             throw new RejectedWriteException("a trigger was created just before the transaction");
         }
-        long rowCount = 0;
+        rowCounts = new long[schema.getTables().size() * Operation.values().length];
         for (Message.Chunk chunk : chunks) {
-            rowCounts.merge(new ChunkGroup(chunk), (long) chunk.rowCount(), Long::sum);
-            rowCount += chunk.rowCount();
+            rowCounts[getGroup(chunk)] += chunk.rowCount();
         }
-        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * rowCount;
+        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * LongStream.of(rowCounts).sum();
     }
 
     static boolean isWorthwhile(long deliveryRowCount, long storedRowCount) {
@@ -64,19 +62,22 @@ final class BulkLoad {
 
     /** Prepares for writing {@code chunk} with no checks. Returns false if checking its rows costs less. */
     boolean prepareChunk(BoundTable table, Message.Chunk chunk) throws SQLException {
-        ChunkGroup group = new ChunkGroup(chunk);
-        long rowCount = rowCounts.getOrDefault(group, 0L);
-        if (rowCount < MIN_TABLE_ROW_COUNT && !validatesAnyTable) {
-            return false;
-        }
-        unvalidatedKeys.addAll(schema.listViolableKeys(table, chunk.operation()));
-        if (rowCount >= MIN_TABLE_ROW_COUNT
-                && startedGroups.add(group)
+        int group = getGroup(chunk);
+long rowCount = rowCounts[group];
+List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, chunk.operation(), chunk.changedColumns());
+if (rowCount < MIN_TABLE_ROW_COUNT && !validatesAnyTable) {
+return keys.isEmpty();
+}
+unvalidatedKeys.addAll(keys);
+boolean writesAllIndexes = chunk.operation() != Operation.UPDATE || chunk.changedColumns() == null;
+if (rowCount >= MIN_TABLE_ROW_COUNT && writesAllIndexes
+&& !startedGroups.get(group)
                 && !exceedsRowCount(table, rowCount * REBUILT_ENTRIES_PER_WRITE)) {
             dropIndexes(table.getLocal());
         }
-        return true;
-    }
+        startedGroups.set(group);
+return true;
+}
 
     void restoreIndexes() throws SQLException {
         for (String sql : indexStatements) {
@@ -90,7 +91,7 @@ final class BulkLoad {
         restoreIndexes();
         for (BoundTable table : schema.getTables()) {
             if (schema.getTablesWithUncheckedKeys().contains(table.getLocal().name())) {
-                unvalidatedKeys.addAll(schema.listViolableKeys(table, Operation.INSERT));
+                unvalidatedKeys.addAll(schema.listViolableKeys(table, Operation.INSERT, null));
             }
         }
         for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
@@ -100,7 +101,11 @@ final class BulkLoad {
         }
     }
 
-    private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLException {
+    private int getGroup(Message.Chunk chunk) {
+    return chunk.operation().ordinal() * schema.getTables().size() + chunk.table();
+}
+
+private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLException {
         return dialect.getSession()
                 .hasRows("SELECT 1 FROM (SELECT 1 FROM " + table.getSqlName() + " LIMIT 1 OFFSET ?) t", rowCount);
     }
@@ -108,9 +113,8 @@ final class BulkLoad {
     /** Drops the indexes that the office process has created and that enforce nothing. */
     private void dropIndexes(LocalTable table) throws SQLException {
         for (LocalTable.LocalIndex index : table.indexes()) {
-            if (!index.unique() && index.name().startsWith(SqlText.OWN_PREFIX)) {
+            if (!index.unique() && index.name().startsWith(SqlText.OWN_PREFIX) && indexStatements.add(index.formatCreateStatement(table.name()))) {
                 dialect.getSession().executeSql(index.formatDropStatement(table.name()));
-                indexStatements.add(index.formatCreateStatement(table.name()));
             }
         }
     }

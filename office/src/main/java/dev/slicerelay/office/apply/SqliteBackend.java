@@ -14,14 +14,18 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteOpenMode;
 
 /** A SQLite file, and the lock that keeps a second office process from using it. */
 final class SqliteBackend implements Backend {
-    static final int PAGE_BYTES = Integer.getInteger("x.page", 4096);
+    /** A live delivery writes a page per row. This halves its bytes, and 1,024 would slow large deliveries by a third. */
+private static final int PAGE_BYTES = 2048;
 
     private static final int BUSY_TIMEOUT_MILLIS = 5000;
-    private static final int WRITER_CACHE_KIB = Integer.getInteger("x.cache", 2048);
-    private static final int READER_CACHE_KIB = 1024;
+    /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
+private static final int WRITER_CACHE_KIB = 1024;
+    private static final int READER_CACHE_KIB = 256;
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -71,7 +75,7 @@ final class SqliteBackend implements Backend {
         SQLiteConfig config = new SQLiteConfig();
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
         config.setGetGeneratedKeys(false);
-        config.setOpenMode(org.sqlite.SQLiteOpenMode.NOMUTEX);
+        config.setOpenMode(SQLiteOpenMode.NOMUTEX);
         SqlSession session = new SqlSession(JDBC.createConnection(JDBC.PREFIX + location, config.toProperties()));
         try {
             // In auto-commit mode the driver tries BEGIN and COMMIT after every statement.
@@ -99,11 +103,11 @@ final class SqliteBackend implements Backend {
                     "PRAGMA fullfsync = ON",
                     "PRAGMA foreign_keys = ON",
                     "PRAGMA wal_autocheckpoint = 0",
-                    "PRAGMA journal_size_limit = " + 2 * WalCheckpointer.THRESHOLD_BYTES,
+                    "PRAGMA journal_size_limit = " + WalCheckpointer.THRESHOLD_BYTES * 5 / 4,
                     "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
             return new SqliteDialect(session, surrogates, new WalCheckpointer(location, session));
         } catch (SQLException e) {
-            if (e.getErrorCode() == org.sqlite.SQLiteErrorCode.SQLITE_NOTADB.code) {
+            if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
             }
             throw e;

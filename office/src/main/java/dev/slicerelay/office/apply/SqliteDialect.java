@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply;
 
+import java.nio.charset.Charset;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Table;
@@ -33,7 +35,8 @@ final class SqliteDialect implements Dialect {
             throws SQLException {
         this.session = session;
         this.checkpointer = checkpointer;
-        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates));
+        Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1))).getFirst();
+rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding));
         dataVersion = session.queryLong("PRAGMA data_version");
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply;
 
+import java.nio.charset.Charset;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.slicerelay.model.ByteWriter;
@@ -17,6 +19,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.sqlite.core.Codes;
+import org.sqlite.core.CoreStatement;
+import org.sqlite.core.DB;
 import org.jspecify.annotations.Nullable;
 
 /** The storage class and form of each {@link ValueKind} in SQLite. */
@@ -29,10 +34,13 @@ final class SqliteValueCodec extends ValueCodec {
             .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
             .toArray();
 
-    private final ByteWriter text = new ByteWriter();
+    private final SqliteTemporalText temporalText = new SqliteTemporalText();
+private final Charset encoding;
 
-    SqliteValueCodec(Surrogates surrogates) {
-        super(surrogates);
+/** {@code encoding} is the text encoding of the database file. */
+SqliteValueCodec(Surrogates surrogates, Charset encoding) {
+super(surrogates);
+this.encoding = encoding;
     }
 
     static String getDeclaredType(Column column) {
@@ -67,20 +75,18 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     @Override
-    Object encodeNonNull(Column column, Row row, int index) {
-        if (column.kind().isLong()) {
-            return encodeLong(column, row.getLong(index));
-        }
+    Object encodeBytes(Column column, Row row, int index) {
         return column.kind() == ValueKind.BYTES ? row.getBytes(index) : row.getString(index);
     }
 
-    private Object encodeLong(Column column, long value) {
+    @Override
+Object encodeLong(Column column, long value) {
         return switch (column.kind()) {
             case INTEGER, BOOLEAN -> value;
             case REAL -> encodeDouble(widenFloat(Float.intBitsToFloat((int) value)));
             case DOUBLE -> encodeDouble(Double.longBitsToDouble(value));
             case DECIMAL -> encodeDouble(convertDecimal(value, column.scale()));
-            default -> formatTemporal(column, value);
+            default -> temporalText.formatValue(column, value);
         };
     }
 
@@ -108,28 +114,20 @@ final class SqliteValueCodec extends ValueCodec {
         return scale >= 0 && scale < POWERS_OF_TEN.length;
     }
 
-    private String formatTemporal(Column column, long value) {
-        text.clear();
-        PostgresText.writeLong(column, value, text);
-        byte[] bytes = text.getArray();
-        boolean isTimestamp = column.kind() == ValueKind.TIMESTAMP || column.kind() == ValueKind.TIMESTAMPTZ;
-        boolean isInIsoYears = bytes[4] == '-' && bytes[text.size() - 1] != 'C';
-        if (isTimestamp && isInIsoYears) {
-            bytes[DATE_LENGTH] = 'T';
-            if (column.kind() == ValueKind.TIMESTAMPTZ) {
-                // "+00:00" sorts before any fraction of a second, and "Z" would sort after.
-                text.writeByte(':');
-                text.writeByte('0');
-                text.writeByte('0');
-            }
-        }
-        return new String(text.getArray(), 0, text.size(), ISO_8859_1);
-    }
-
+    /** Equals {@link ResultSet#getObject}, which is several times slower because it wraps each text in a direct buffer. */
     @Override
-    @Nullable
-    Object readValue(ResultSet result, int resultColumn) throws SQLException {
-        return result.getObject(resultColumn);
+    @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
+        int index = resultColumn - 1;
+CoreStatement query = (CoreStatement) result.getStatement();
+DB database = query.getDatabase();
+long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
+return switch (database.column_type(statement, index)) {
+                case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
+                case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
+                case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);
+                case Codes.SQLITE_BLOB -> database.column_blob(statement, index);
+                default -> null;
+};
     }
 
     @Override
@@ -182,8 +180,7 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     private long decodeText(Column column, String value) {
-        String postgresText = value.replace('T', ' ').replace("+00:00", "+00");
-        long parsed = PostgresText.parseLong(column, postgresText);
+        long parsed = PostgresText.parseLong(column, value);
         // Another spelling of the same value would neither sort nor match as a key like the one that is bound.
         requireValid(column, encodeLong(column, parsed).toString().equals(value));
         return parsed;

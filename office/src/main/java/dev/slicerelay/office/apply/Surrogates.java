@@ -31,11 +31,15 @@ final class Surrogates {
     /** Returns whether the non-NULL value at {@code index} has the form of a surrogate. */
     static boolean matchesForm(Row row, int index) {
         return row.isLong(index)
-                ? row.getLong(index) >>> HASH_BITS == LONG_PREFIX
+                ? matchesForm(row.getLong(index))
                 : row.getLength(index) == BYTE_COUNT && row.getArray()[row.getOffset(index)] == MARKER;
     }
 
-    synchronized void addSurrogate(Column column, Object original, boolean remember, RowWriter output) {
+    static boolean matchesForm(long value) {
+    return value >>> HASH_BITS == LONG_PREFIX;
+}
+
+synchronized void addSurrogate(Column column, Object original, boolean remember, RowWriter output) {
         byte[] bytes =
                 original instanceof byte[] blob ? blob : original.toString().getBytes(UTF_8);
         long surrogate = (LONG_PREFIX << HASH_BITS) | (Hashing.hashBytes(bytes) >>> (Long.SIZE - HASH_BITS));

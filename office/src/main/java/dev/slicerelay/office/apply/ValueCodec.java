@@ -23,7 +23,9 @@ abstract class ValueCodec {
         this.surrogates = surrogates;
     }
 
-    abstract Object encodeNonNull(Column column, Row row, int index);
+    abstract Object encodeLong(Column column, long value);
+
+abstract Object encodeBytes(Column column, Row row, int index);
 
     abstract @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException;
 
@@ -41,11 +43,15 @@ abstract class ValueCodec {
         if (row.isNull(index)) {
             return null;
         }
-        Object original = Surrogates.matchesForm(row, index) ? surrogates.findOriginal(row, index) : null;
-        if (original != null || isUnrepresentable(column, row, index)) {
-            return original;
-        }
-        return encodeNonNull(column, row, index);
+        boolean isLong = column.kind().isLong();
+long value = isLong ? row.getLong(index) : 0;
+if (isLong ? Surrogates.matchesForm(value) : Surrogates.matchesForm(row, index)) {
+Object original = surrogates.findOriginal(row, index);
+if (original != null || isUnrepresentable(column, row, index)) {
+return original;
+}
+}
+return isLong ? encodeLong(column, value) : encodeBytes(column, row, index);
     }
 
     final @Nullable Object encodeMatch(Lookup.Match match, Row row) {

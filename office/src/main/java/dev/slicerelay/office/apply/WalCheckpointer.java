@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * bulk while commits continue, and the writer then copies the remainder between two transactions.
  */
 final class WalCheckpointer implements AutoCloseable {
-    static final long THRESHOLD_BYTES = Integer.getInteger("x.wal", 8) * 1024L * 1024;
+    static final long THRESHOLD_BYTES = 12 * 1024L * 1024;
     /**
      * The checkpoint of a large delivery starts after one to two times this delay. Offices that share a disk get such a
      * delivery together, and the checkpoints of the first would delay the commits of the last.

@@ -121,7 +121,7 @@ final class ApplyBenchmark {
     }
 
     private void measureLiveDeliveries() {
-        for (int delivery = 0; delivery < LIVE_DELIVERY_COUNT; delivery++) {
+        for (int delivery = 0;  delivery < LIVE_DELIVERY_COUNT; delivery++) {
             addChunks(
                     PRICE,
                     Operation.UPDATE,
@@ -221,7 +221,7 @@ final class ApplyBenchmark {
 
     private void measureStep(String name, Runnable step) {
         var system = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
-        long startBytes = readProcessCounter("io", System.getProperty("x.io", "wchar"));
+        long startBytes = readProcessCounter("io", "write_bytes");
         long startCpuNanos = system.getProcessCpuTime();
         long startNanos = System.nanoTime();
         step.run();
@@ -232,7 +232,7 @@ final class ApplyBenchmark {
                 rowCount,
                 (System.nanoTime() - startNanos) / 1_000_000,
                 (system.getProcessCpuTime() - startCpuNanos) / 1_000_000,
-                (readProcessCounter("io", System.getProperty("x.io", "wchar")) - startBytes) >> 20,
+                (readProcessCounter("io", "write_bytes") - startBytes) >> 20,
                 readProcessCounter("status", "VmHWM") >> 10);
         chunks.clear();
         rowCount = 0;
@@ -240,7 +240,7 @@ final class ApplyBenchmark {
 
     private static long readProcessCounter(String file, String name) {
         String text = callUnchecked(() -> Files.readString(Path.of("/proc/self", file)));
-        return Long.parseLong(text.replaceFirst("(?s).*" + name + ":\\s*(\\d+).*", "$1"));
+        return Long.parseLong(text.replaceFirst("(?s).*\n" + name + ":\\s*(\\d+).*", "$1"));
     }
 
     private static <T> T callUnchecked(Callable<T> action) {

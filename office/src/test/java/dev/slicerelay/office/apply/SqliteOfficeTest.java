@@ -104,8 +104,8 @@ class SqliteOfficeTest {
         assertThat(office.queryRows(
                         "SELECT *, typeof(ratio), typeof(amount), time(at, 'subsec') FROM event ORDER BY at"))
                 .containsExactly(
-                        "2024-02-29T12:00:00+00:00|0|NaN|2.5|text|real|12:00:00.000",
-                        "2024-02-29T12:00:00.5+00:00|1|0.1|NaN|real|text|12:00:00.500");
+                        "2024-02-29T12:00:00.000000Z|0|NaN|2.5|text|real|12:00:00.000",
+                        "2024-02-29T12:00:00.500000Z|1|0.1|NaN|real|text|12:00:00.500");
     }
 
     @Test
