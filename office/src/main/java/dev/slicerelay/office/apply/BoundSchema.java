@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply;
 
-import java.util.BitSet;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -13,6 +11,7 @@ import dev.slicerelay.office.apply.SqlSession.RowMapper;
 import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -92,20 +91,22 @@ final class BoundSchema {
     }
 
     /** Returns the declared foreign keys, local ones included, that {@code operation} on {@code table} can violate.
- *
- * @param changedColumns the columns that an update writes, or null for all
- */
-List<LocalForeignKey> listViolableKeys(BoundTable table, Operation operation, @Nullable BitSet changedColumns) {
-// A local column may be generated from any other.
-Predicate<List<String>> isWritten = names -> findColumns(table, names).stream().anyMatch(column ->
-    !table.getTable().keyColumns().contains(column) && (column < 0 || changedColumns == null || changedColumns.get(column)));
+     *
+     * @param changedColumns the columns that an update writes, or null for all
+     */
+    List<LocalForeignKey> listViolableKeys(BoundTable table, Operation operation, @Nullable BitSet changedColumns) {
+        // A local column may be generated from any other.
+        Predicate<List<String>> isWritten = names -> findColumns(table, names).stream()
+                .anyMatch(column -> !table.getTable().keyColumns().contains(column)
+                        && (column < 0 || changedColumns == null || changedColumns.get(column)));
         TableName name = table.getLocal().name();
         return switch (operation) {
             case INSERT -> catalog.getForeignKeysFrom(name);
             case DELETE -> catalog.getForeignKeysTo(name);
             case UPDATE ->
                 Stream.concat(
-                                catalog.getForeignKeysFrom(name).stream().filter(key -> isWritten.test(key.childColumns())),
+                                catalog.getForeignKeysFrom(name).stream()
+                                        .filter(key -> isWritten.test(key.childColumns())),
                                 catalog.getForeignKeysTo(name).stream()
                                         .filter(key -> isWritten.test(key.parentColumns())))
                         .toList();

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply;
 
-import java.util.regex.Pattern;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -18,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +47,7 @@ final class BoundTable {
             boolean defersDelete,
             boolean defersUpdate) {}
 
-    private static final Pattern BYTEWISE_TYPE =
-            Pattern.compile("text|uuid|character varying[(\\d)]*");
+    private static final Pattern BYTEWISE_TYPE = Pattern.compile("text|uuid|character varying[(\\d)]*");
 
     private final Schema schema;
     private final int index;
@@ -168,6 +166,10 @@ final class BoundTable {
     /** Returns whether every value is known to read back as it was written. */
     boolean hasExactTypes() {
         return exactTypes;
+    }
+
+    boolean hasSecondaryIndexes() {
+        return local.indexes().size() > 1;
     }
 
     /** Returns the lookup of a whole row by its key. */

@@ -1,18 +1,13 @@
 package dev.slicerelay.office.apply;
 
-import java.util.BitSet;
-import java.util.stream.LongStream;
-
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The index and foreign key work of a transaction in {@link ApplyMode#BULK}.
@@ -35,12 +30,11 @@ final class BulkLoad {
     private final BoundSchema schema;
     private final boolean validatesAnyTable;
     /** The rows of each group, which is one operation on one table. */
-private final long[] rowCounts;
-private final BitSet startedGroups = new BitSet();
+    private final long[] rowCounts;
+
+    private final BitSet startedGroups = new BitSet();
     private final Set<String> indexStatements = new LinkedHashSet<>();
     private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
-
-    
 
     BulkLoad(Dialect dialect, BoundSchema schema, Iterable<Message.Chunk> chunks, long storedRowCount)
             throws SQLException {
@@ -53,7 +47,8 @@ private final BitSet startedGroups = new BitSet();
         for (Message.Chunk chunk : chunks) {
             rowCounts[getGroup(chunk)] += chunk.rowCount();
         }
-        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * LongStream.of(rowCounts).sum();
+        validatesAnyTable = storedRowCount
+                <= NEGLIGIBLE_ROW_RATIO * LongStream.of(rowCounts).sum();
     }
 
     static boolean isWorthwhile(long deliveryRowCount, long storedRowCount) {
@@ -63,21 +58,31 @@ private final BitSet startedGroups = new BitSet();
     /** Prepares for writing {@code chunk} with no checks. Returns false if checking its rows costs less. */
     boolean prepareChunk(BoundTable table, Message.Chunk chunk) throws SQLException {
         int group = getGroup(chunk);
-long rowCount = rowCounts[group];
-List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, chunk.operation(), chunk.changedColumns());
-if (rowCount < MIN_TABLE_ROW_COUNT && !validatesAnyTable) {
-return keys.isEmpty();
-}
-unvalidatedKeys.addAll(keys);
-boolean writesAllIndexes = chunk.operation() != Operation.UPDATE || chunk.changedColumns() == null;
-if (rowCount >= MIN_TABLE_ROW_COUNT && writesAllIndexes
-&& !startedGroups.get(group)
+        long rowCount = rowCounts[group];
+        List<LocalCatalog.LocalForeignKey> keys =
+                schema.listViolableKeys(table, chunk.operation(), chunk.changedColumns());
+        if (rowCount < MIN_TABLE_ROW_COUNT && !validatesAnyTable) {
+            return keys.isEmpty();
+        }
+        unvalidatedKeys.addAll(keys);
+        boolean writesAllIndexes = chunk.operation() != Operation.UPDATE || chunk.changedColumns() == null;
+        if (rowCount >= MIN_TABLE_ROW_COUNT
+                && writesAllIndexes
+                && !startedGroups.get(group)
                 && !exceedsRowCount(table, rowCount * REBUILT_ENTRIES_PER_WRITE)) {
             dropIndexes(table.getLocal());
         }
         startedGroups.set(group);
-return true;
-}
+        return true;
+    }
+
+    boolean hasSecondaryIndexes(BoundTable table) {
+        LocalTable local = table.getLocal();
+        return local.indexes().stream()
+                        .filter(index -> !indexStatements.contains(index.formatCreateStatement(local.name())))
+                        .count()
+                > 1;
+    }
 
     void restoreIndexes() throws SQLException {
         for (String sql : indexStatements) {
@@ -102,10 +107,10 @@ return true;
     }
 
     private int getGroup(Message.Chunk chunk) {
-    return chunk.operation().ordinal() * schema.getTables().size() + chunk.table();
-}
+        return chunk.operation().ordinal() * schema.getTables().size() + chunk.table();
+    }
 
-private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLException {
+    private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLException {
         return dialect.getSession()
                 .hasRows("SELECT 1 FROM (SELECT 1 FROM " + table.getSqlName() + " LIMIT 1 OFFSET ?) t", rowCount);
     }
@@ -113,7 +118,9 @@ private boolean exceedsRowCount(BoundTable table, long rowCount) throws SQLExcep
     /** Drops the indexes that the office process has created and that enforce nothing. */
     private void dropIndexes(LocalTable table) throws SQLException {
         for (LocalTable.LocalIndex index : table.indexes()) {
-            if (!index.unique() && index.name().startsWith(SqlText.OWN_PREFIX) && indexStatements.add(index.formatCreateStatement(table.name()))) {
+            if (!index.unique()
+                    && index.name().startsWith(SqlText.OWN_PREFIX)
+                    && indexStatements.add(index.formatCreateStatement(table.name()))) {
                 dialect.getSession().executeSql(index.formatDropStatement(table.name()));
             }
         }

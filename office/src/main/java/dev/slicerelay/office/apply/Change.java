@@ -23,6 +23,10 @@ final class Change {
     @Nullable
     Blockage blockage;
 
+    /** The blockage before a retry. It needs no saving if the retry ends with an equal one. */
+    @Nullable
+    Blockage savedBlockage;
+
     Change(int table, byte[] key, byte @Nullable [] image) {
         this.table = table;
         this.key = key;

@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,10 +85,14 @@ final class ChangeApplier {
         boolean isDelete = chunk.operation() == Operation.DELETE;
         enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
         if (table.allowsDirect(chunk.operation())
-                && !isNearPendingChanges(table)
+                && !isNearPendingChanges(table, isDelete, rows)
                 && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk))) {
             cycleHasDirectWrites = true;
-            if (writer.writeChunk(table, chunk, rows)) {
+            if (writer.writeChunk(
+                    table,
+                    chunk,
+                    rows,
+                    bulkLoad == null ? table.hasSecondaryIndexes() : bulkLoad.hasSecondaryIndexes(table))) {
                 return;
             }
         }
@@ -103,9 +108,12 @@ final class ChangeApplier {
         applyChanges(table, changes);
     }
 
-    /** Tries pending changes again. */
+    /** Tries definitely blocked changes again. */
     void retryChanges(List<Change> changes) throws SQLException {
-        changes.forEach(change -> change.blockage = null);
+        for (Change change : changes) {
+            change.savedBlockage = change.blockage;
+            change.blockage = null;
+        }
         List<Integer> tables =
                 changes.stream().map(change -> change.table).distinct().sorted().toList();
         for (int table : tables) {
@@ -143,7 +151,26 @@ final class ChangeApplier {
         }
     }
 
-    private boolean isNearPendingChanges(BoundTable table) {
+    /** Deletes and cycles are judged by table, since they also depend on references that only the stored rows have. */
+    private boolean isNearPendingChanges(BoundTable table, boolean isDelete, RowBatch rows) {
+        return isNearPendingTables(table)
+                && (isDelete
+                        || openCycle >= 0
+                        || IntStream.range(0, rows.size())
+                                .anyMatch(index -> isNearPendingRows(table, rows.getRow(index))));
+    }
+
+    private boolean isNearPendingRows(BoundTable table, Row row) {
+        for (ParentLink link : table.getParentLinks()) {
+            byte[] value = link.reference() == null ? null : link.reference().encodeChild(row);
+            if (value != null && pending.mayProvideValue(value)) {
+                return true;
+            }
+        }
+        return pending.mayInvolveRow(Labels.formatLabel(table.getTable(), RowWriter.encodeKey(table.getTable(), row)));
+    }
+
+    private boolean isNearPendingTables(BoundTable table) {
         for (ParentLink link : table.getParentLinks()) {
             if (link.reference() != null
                     && pending.mayHaveUpserts(link.reference().getForeignKey().parentTable())) {
@@ -186,7 +213,7 @@ final class ChangeApplier {
             return;
         }
         writer.readStoredImages(table, changes);
-        if (changes.stream().anyMatch(change -> change.storedImage != null)) {
+        if (changes.stream().anyMatch(change -> change.storedImage != null && change.needsWrite())) {
             createPostponedIndexes();
         }
         checker.checkPendingParents(table, changes);
@@ -196,7 +223,9 @@ final class ChangeApplier {
         boolean mayBeMissingParent = hasPendingChildren(table);
         for (Change change : changes) {
             if (change.blockage != null) {
-                pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
+                if (!change.blockage.equals(change.savedBlockage)) {
+                    pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
+                }
             } else if (change.id != 0) {
                 pending.removeChange(change);
                 pending.queueDependents(change);

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of one transaction, and marks those that the database refuses. */
 final class ChangeWriter {
-    /** A failed batch is split this many ways. With two, a batch in which every row fails would cost twice as much. */
-    private static final int SPLIT_COUNT = 16;
 
     private final Dialect dialect;
     private final RowStatements statements;
@@ -41,7 +39,7 @@ final class ChangeWriter {
     @Nullable
     SQLException tryAction(SqlAction action) throws SQLException {
         long initialDelta = rowCountDelta;
-        SQLException error = dialect.runInSavepoint(action);
+        SQLException error = dialect.runInSavepoint(action, true);
         if (error != null) {
             rowCountDelta = initialDelta;
             if (!dialect.classifyError(error).isCausedByRow()) {
@@ -52,9 +50,10 @@ final class ChangeWriter {
     }
 
     /** Writes a chunk with no checks. Returns false if some rows were not affected, as the relay had expected. */
-    boolean writeChunk(BoundTable table, Message.Chunk chunk, RowBatch rows) throws SQLException {
+    boolean writeChunk(BoundTable table, Message.Chunk chunk, RowBatch rows, boolean hasSecondaryIndexes)
+            throws SQLException {
         int count = switch (chunk.operation()) {
-            case INSERT -> statements.loadRows(table, rows);
+            case INSERT -> statements.loadRows(table, rows, hasSecondaryIndexes);
             case DELETE -> statements.deleteRows(table, rows);
             case UPDATE -> {
                 BitSet changed = chunk.changedColumns();
@@ -101,7 +100,7 @@ final class ChangeWriter {
                     dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
             return;
         }
-        int partSize = Math.ceilDiv(changes.size(), SPLIT_COUNT);
+        int partSize = dialect.getRetryPartSize(changes.size());
         for (int start = 0; start < changes.size(); start += partSize) {
             isolateRefusals(changes.subList(start, Math.min(start + partSize, changes.size())), action);
         }

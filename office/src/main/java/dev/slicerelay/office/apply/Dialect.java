@@ -67,6 +67,14 @@ interface Dialect extends AutoCloseable {
     /** Rolls back the transaction, if one is open. */
     void rollbackTransaction() throws SQLException;
 
+    long markRowChanges() throws SQLException;
+
+    /** Returns whether the transaction can continue after an error with its rows as they were at {@code mark}. */
+    boolean isUnchangedSince(long mark) throws SQLException;
+
+    /** Returns the size of the parts in which to try a batch again that has failed. */
+    int getRetryPartSize(int batchSize);
+
     ErrorClass classifyDriverError(SQLException error);
 
     /** Returns the database's own message, without the driver's additions. */
@@ -84,25 +92,32 @@ interface Dialect extends AutoCloseable {
      * has ended the transaction.
      */
     default @Nullable SQLException runInSavepoint(SqlAction action) throws SQLException {
+        return runInSavepoint(action, false);
+    }
+
+    /** If {@code writesOnlyRows}, a failure that left no row changed needs no rollback. */
+    default @Nullable SQLException runInSavepoint(SqlAction action, boolean writesOnlyRows) throws SQLException {
         SqlSession session = getSession();
-        SQLException failure = null;
+        long mark = markRowChanges();
         session.executeUpdate("SAVEPOINT _slicerelay");
         try {
             action.run();
         } catch (SQLException error) {
-            session.evictLastStatement();
             if (classifyError(error) == ErrorClass.TRANSIENT) {
                 throw error;
             }
             try {
-                session.executeSql("ROLLBACK TO _slicerelay");
+                if (!writesOnlyRows || !isUnchangedSince(mark)) {
+                    session.executeUpdate("ROLLBACK TO _slicerelay");
+                }
+                session.executeUpdate("RELEASE _slicerelay");
+                return error;
             } catch (SQLException rollbackError) {
                 error.addSuppressed(rollbackError);
                 throw error;
             }
-            failure = error;
         }
         session.executeUpdate("RELEASE _slicerelay");
-        return failure;
+        return null;
     }
 }

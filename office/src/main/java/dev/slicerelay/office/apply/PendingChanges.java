@@ -39,6 +39,7 @@ final class PendingChanges implements AutoCloseable {
     private static final int MAX_BATCH_ROWS = 1024;
     private static final int MAX_BATCH_BYTES = 1024 * 1024;
     private static final int MAX_IDLE_PAGE_COUNT = 256;
+    private static final int FILTER_BIT_COUNT = 1 << 23;
     private static final String PUT_CHANGE = SqlText.loadResource("put-change");
     private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
     private static final String SELECT_CHANGE =
@@ -50,6 +51,9 @@ final class PendingChanges implements AutoCloseable {
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
     private final BitSet tablesWithUpserts = new BitSet();
+    /** A Bloom filter of the labels, blockers and referenced values of the changes. It is cleared when there are none. */
+    private BitSet filter = new BitSet();
+
     private final long[] committedCounts = new long[State.values().length];
     private Map<Integer, List<Reference>> referencesByParent = Map.of();
     private @Nullable SqlSession session;
@@ -78,6 +82,29 @@ final class PendingChanges implements AutoCloseable {
         return tablesWithUpserts.get(table);
     }
 
+    /** Returns false if the row with {@code label} has no change and blocks none. */
+    boolean mayInvolveRow(String label) {
+        return mayContain(requireNonNull(hashLabel(label)));
+    }
+
+    /** Returns false if no insert or update has the referenced {@code value}. */
+    boolean mayProvideValue(byte[] value) {
+        return mayContain(Hashing.hashBytes(value));
+    }
+
+    private boolean mayContain(long hash) {
+        return filter.get((int) hash & (FILTER_BIT_COUNT - 1))
+                && filter.get((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+    }
+
+    private @Nullable Long addToFilter(@Nullable Long hash) {
+        if (hash != null) {
+            filter.set(hash.intValue() & (FILTER_BIT_COUNT - 1));
+            filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+        }
+        return hash;
+    }
+
     /** Returns whether the current transaction has read or written any change. */
     boolean isInTransaction() {
         return inTransaction;
@@ -89,12 +116,17 @@ final class PendingChanges implements AutoCloseable {
 
     @Nullable
     Change findChange(int table, byte[] key) throws SQLException {
-        return findFirst("WHERE table_index = ? AND row_key = ?", table, key);
+        return mayInvolveRow(Labels.formatLabel(schema.getTable(table), key))
+                ? findFirst("WHERE table_index = ? AND row_key = ?", table, key)
+                : null;
     }
 
     /** Returns an insert or update outside the active group whose image has the referenced {@code value}. */
     @Nullable
     Change findInactiveProvider(byte[] value) throws SQLException {
+        if (!mayProvideValue(value)) {
+            return null;
+        }
         return findFirst(
                 "WHERE id IN (SELECT change_id FROM provision WHERE value = ?) AND phase <> ?",
                 value,
@@ -119,14 +151,14 @@ final class PendingChanges implements AutoCloseable {
                 change.id,
                 change.table,
                 change.key,
-                hashLabel(formatLabel(change)),
+                addToFilter(hashLabel(formatLabel(change))),
                 phase == Phase.SAVED ? hashChange(change) : null,
                 change.image,
                 phase.ordinal(),
                 blockage.state().name(),
                 blockage.reason(),
                 blockage.blocker(),
-                hashLabel(blockage.blocker()),
+                addToFilter(hashLabel(blockage.blocker())),
                 blockage.definite());
         tablesWithChanges.set(change.table);
         if (change.isDelete()) {
@@ -136,6 +168,7 @@ final class PendingChanges implements AutoCloseable {
         for (Reference reference : referencesByParent.getOrDefault(change.table, List.of())) {
             byte[] value = reference.encodeParent(change.getImage());
             if (value != null) {
+                addToFilter(Hashing.hashBytes(value));
                 sql.executeUpdate("INSERT OR IGNORE INTO provision VALUES (?, ?)", change.id, value);
             }
         }
@@ -274,8 +307,11 @@ final class PendingChanges implements AutoCloseable {
         }
         sql.executeUpdate("COMMIT");
         inTransaction = false;
-        if (tablesWithChanges.isEmpty() && sql.queryLong("PRAGMA page_count") > MAX_IDLE_PAGE_COUNT) {
-            close();
+        if (tablesWithChanges.isEmpty()) {
+            filter = new BitSet();
+            if (sql.queryLong("PRAGMA page_count") > MAX_IDLE_PAGE_COUNT) {
+                close();
+            }
         }
     }
 

@@ -121,6 +121,22 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public long markRowChanges() {
+        return 0;
+    }
+
+    @Override
+    public boolean isUnchangedSince(long mark) {
+        return false;
+    }
+
+    /** Each attempt costs round trips. With two parts, a batch in which every row fails would cost twice as much. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return Math.ceilDiv(batchSize, 16);
+    }
+
+    @Override
     public ErrorClass classifyDriverError(SQLException error) {
         ServerErrorMessage message = getServerMessage(error);
         if (message == null) {

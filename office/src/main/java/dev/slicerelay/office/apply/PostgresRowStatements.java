@@ -40,7 +40,7 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
-    public int loadRows(BoundTable table, RowBatch rows) throws SQLException {
+    public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
         int[] count = new int[1];
         SQLException error = dialect.runInSavepoint(() -> count[0] = copyRows(table, rows));
         return error == null ? count[0] : 0;

@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply;
 
-import dev.slicerelay.model.ByteWriter;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
@@ -20,13 +20,13 @@ final class PostgresValueCodec extends ValueCodec {
 
     @Override
     Object encodeLong(Column column, long value) {
-    ByteWriter text = new ByteWriter();
-    PostgresText.writeLong(column, value, text);
-    return new String(text.getArray(), 0, text.size(), US_ASCII);
-}
+        ByteWriter text = new ByteWriter();
+        PostgresText.writeLong(column, value, text);
+        return new String(text.getArray(), 0, text.size(), US_ASCII);
+    }
 
-@Override
-Object encodeBytes(Column column, Row row, int index) {
+    @Override
+    Object encodeBytes(Column column, Row row, int index) {
         return PostgresText.formatValue(column, row, index);
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply;
 
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import java.nio.ByteBuffer;
@@ -50,7 +51,11 @@ final class Reference {
 
     /** Returns the value that a child row references, or null if it references nothing. */
     byte @Nullable [] encodeChild(byte[] image) {
-        return addTarget(encoder.encodeChild(childReader.wrap(image)));
+        return encodeChild(childReader.wrap(image));
+    }
+
+    byte @Nullable [] encodeChild(Row row) {
+        return addTarget(encoder.encodeChild(row));
     }
 
     /** Returns the value by which a parent row is referenced, or null if it cannot be. */

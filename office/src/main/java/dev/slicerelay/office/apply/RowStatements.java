@@ -17,10 +17,10 @@ interface RowStatements {
     int insertRows(BoundTable table, RowBatch rows) throws SQLException;
 
     /**
-     * Inserts by the fastest means. A conflict with an existing row is no error, but leaves some or all of the rows
-     * uninserted. After an error, the transaction must be rolled back.
+     * Inserts by the fastest means. A conflict or refusal may leave some or all of the rows uninserted
+     * with no error. After an error, the transaction must be rolled back.
      */
-    int loadRows(BoundTable table, RowBatch rows) throws SQLException;
+    int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException;
 
     int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
 

@@ -138,7 +138,6 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
             return true;
         } catch (SQLException e) {
             // SQLite cannot check a foreign key whose parent table has been dropped.
-            reader.getSession().evictLastStatement();
             return false;
         }
     }

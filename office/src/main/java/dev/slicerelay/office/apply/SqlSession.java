@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.core.CoreStatement;
 
 /** A JDBC connection with a bounded cache of prepared statements. Not thread-safe. */
 final class SqlSession implements AutoCloseable {
@@ -47,7 +48,8 @@ final class SqlSession implements AutoCloseable {
     /** Returns a cached statement, which the caller must not close. */
     PreparedStatement prepareStatement(String sql) throws SQLException {
         PreparedStatement statement = statements.get(sql);
-        if (statement == null) {
+        // The SQLite driver finalizes a statement after most errors, and isClosed does not show that.
+        if (statement == null || (statement instanceof CoreStatement sqlite && sqlite.pointer.isClosed())) {
             statement = connection.prepareStatement(sql);
             statements.put(sql, statement);
             if (statements.size() > MAX_CACHED_STATEMENTS) {
@@ -55,13 +57,6 @@ final class SqlSession implements AutoCloseable {
             }
         }
         return statement;
-    }
-
-    /** Evicts the most recently used statement. The SQLite driver finalizes a statement after most errors. */
-    void evictLastStatement() throws SQLException {
-        if (!statements.isEmpty()) {
-            statements.pollLastEntry().getValue().close();
-        }
     }
 
     /** Executes {@code sql} without caching it. */

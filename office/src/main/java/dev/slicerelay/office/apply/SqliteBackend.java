@@ -20,11 +20,12 @@ import org.sqlite.SQLiteOpenMode;
 /** A SQLite file, and the lock that keeps a second office process from using it. */
 final class SqliteBackend implements Backend {
     /** A live delivery writes a page per row. This halves its bytes, and 1,024 would slow large deliveries by a third. */
-private static final int PAGE_BYTES = 2048;
+    private static final int PAGE_BYTES = 2048;
 
     private static final int BUSY_TIMEOUT_MILLIS = 5000;
     /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
-private static final int WRITER_CACHE_KIB = 1024;
+    private static final int WRITER_CACHE_KIB = 1024;
+
     private static final int READER_CACHE_KIB = 256;
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */

@@ -1,11 +1,10 @@
 package dev.slicerelay.office.apply;
 
-import java.nio.charset.Charset;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.SqlSession.SqlAction;
+import java.nio.charset.Charset;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -35,8 +35,9 @@ final class SqliteDialect implements Dialect {
             throws SQLException {
         this.session = session;
         this.checkpointer = checkpointer;
-        Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1))).getFirst();
-rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding));
+        Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
+                .getFirst();
+        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding));
         dataVersion = session.queryLong("PRAGMA data_version");
     }
 
@@ -192,9 +193,24 @@ rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates
 
     /** An error may have ended the transaction already. SAVEPOINT then opens one, so that ROLLBACK always succeeds. */
     static void rollbackSession(SqlSession session) throws SQLException {
-        session.evictLastStatement();
         session.executeSql("SAVEPOINT _slicerelay");
         session.executeSql("ROLLBACK");
+    }
+
+    @Override
+    public long markRowChanges() throws SQLException {
+        return ((SQLiteConnection) session.getConnection()).getDatabase().total_changes();
+    }
+
+    @Override
+    public boolean isUnchangedSince(long mark) throws SQLException {
+        return markRowChanges() == mark;
+    }
+
+    /** A single refused row usually needs no rollback, which after DDL in the transaction reparses the whole schema. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return 1;
     }
 
     @Override

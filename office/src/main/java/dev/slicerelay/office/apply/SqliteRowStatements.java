@@ -41,32 +41,33 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
-        return executeInserts(table, getConflictPolicy(table), "", rows);
+        return executeInserts(table, getConflictPolicy(table), rows, table.hasSecondaryIndexes());
     }
 
-    /** OR FAIL never undoes part of a statement, so SQLite keeps no statement journal for it. */
     @Override
-    public int loadRows(BoundTable table, RowBatch rows) throws SQLException {
-        // DO NOTHING would keep the effects of a BEFORE trigger on a row that it skips.
+    public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        // OR IGNORE would keep the effects of a BEFORE trigger on a row that it skips.
         return table.getLocal().hasTriggers()
                 ? insertRows(table, rows)
-                : executeInserts(table, " OR FAIL", " ON CONFLICT DO NOTHING", rows);
+                : executeInserts(table, " OR IGNORE", rows, hasSecondaryIndexes);
     }
 
-    private int executeInserts(BoundTable table, String policy, String suffix, RowBatch rows) throws SQLException {
+    /** A multi-row statement journals each page that it changes, and a secondary index adds a page per row. */
+    private int executeInserts(BoundTable table, String policy, RowBatch rows, boolean hasSecondaryIndexes)
+            throws SQLException {
         List<Integer> columns = table.getWritableColumns();
         String prefix = "INSERT" + policy + " INTO " + table.getSqlName() + " ("
                 + SqlText.joinEach(columns, ", ", table::getSqlColumn) + ") VALUES ";
         String tuple = "(?" + ",?".repeat(columns.size() - 1) + ")";
-        int rowsPerStatement = Math.max(1, PARAMETERS_PER_STATEMENT / columns.size());
+        int rowsPerStatement = hasSecondaryIndexes ? 1 : Math.max(1, PARAMETERS_PER_STATEMENT / columns.size());
         int multiRowEnd = rows.size() - rows.size() % rowsPerStatement;
         Parameters parameters = new Parameters(table.getTable().columns(), columns, rows);
         int count = 0;
         if (multiRowEnd > 0) {
-            String sql = prefix + tuple + ("," + tuple).repeat(rowsPerStatement - 1) + suffix;
+            String sql = prefix + tuple + ("," + tuple).repeat(rowsPerStatement - 1);
             count = executeRange(sql, parameters, 0, multiRowEnd, rowsPerStatement);
         }
-        return count + executeRange(prefix + tuple + suffix, parameters, multiRowEnd, rows.size(), 1);
+        return count + executeRange(prefix + tuple, parameters, multiRowEnd, rows.size(), 1);
     }
 
     @Override

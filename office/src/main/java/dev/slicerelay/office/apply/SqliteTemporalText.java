@@ -1,13 +1,14 @@
 package dev.slicerelay.office.apply;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
-import java.time.LocalDate;
 import dev.slicerelay.model.PostgresText;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.slicerelay.model.ValueKind;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Dates and timestamps as SQLite stores them: {@code 2024-02-29} and {@code 2024-02-29T12:00:00.500000}, followed by
@@ -26,6 +27,7 @@ final class SqliteTemporalText {
     private final byte[] text = "2000-01-01T00:00:00.000000Z".getBytes(US_ASCII);
     /** A direct-mapped cache. Days count from 1, so that 0 marks an empty slot. */
     private final int[] cachedDays = new int[CACHED_DATE_COUNT];
+
     private final byte[] cachedDates = new byte[CACHED_DATE_COUNT * DATE_LENGTH];
 
     String formatValue(Column column, long value) {
@@ -42,7 +44,8 @@ final class SqliteTemporalText {
         }
         System.arraycopy(cachedDates, dateOffset, text, 0, DATE_LENGTH);
         writeTimeOfDay(value - day * MICROS_PER_DAY);
-        return new String(text, 0, kind == ValueKind.TIMESTAMPTZ ? text.length : text.length - 1, StandardCharsets.ISO_8859_1);
+        return new String(
+                text, 0, kind == ValueKind.TIMESTAMPTZ ? text.length : text.length - 1, StandardCharsets.ISO_8859_1);
     }
 
     private int findDateOffset(long day) {

@@ -1,10 +1,5 @@
 package dev.slicerelay.office.apply;
 
-import java.nio.charset.Charset;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
@@ -12,6 +7,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.ValueKind;
 import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Locale;
@@ -19,15 +15,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.Codes;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
-import org.jspecify.annotations.Nullable;
 
 /** The storage class and form of each {@link ValueKind} in SQLite. */
 final class SqliteValueCodec extends ValueCodec {
     private static final String NAN = "NaN";
-    private static final int DATE_LENGTH = "2000-01-01".length();
     private static final Pattern DECLARED_SCALE = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
     /** The powers of ten that a double holds exactly, so that a division by one is correctly rounded. */
     private static final double[] POWERS_OF_TEN = IntStream.rangeClosed(0, 22)
@@ -35,12 +30,12 @@ final class SqliteValueCodec extends ValueCodec {
             .toArray();
 
     private final SqliteTemporalText temporalText = new SqliteTemporalText();
-private final Charset encoding;
+    private final Charset encoding;
 
-/** {@code encoding} is the text encoding of the database file. */
-SqliteValueCodec(Surrogates surrogates, Charset encoding) {
-super(surrogates);
-this.encoding = encoding;
+    /** {@code encoding} is the text encoding of the database file. */
+    SqliteValueCodec(Surrogates surrogates, Charset encoding) {
+        super(surrogates);
+        this.encoding = encoding;
     }
 
     static String getDeclaredType(Column column) {
@@ -80,7 +75,7 @@ this.encoding = encoding;
     }
 
     @Override
-Object encodeLong(Column column, long value) {
+    Object encodeLong(Column column, long value) {
         return switch (column.kind()) {
             case INTEGER, BOOLEAN -> value;
             case REAL -> encodeDouble(widenFloat(Float.intBitsToFloat((int) value)));
@@ -116,18 +111,19 @@ Object encodeLong(Column column, long value) {
 
     /** Equals {@link ResultSet#getObject}, which is several times slower because it wraps each text in a direct buffer. */
     @Override
-    @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
+    @Nullable
+    Object readValue(ResultSet result, int resultColumn) throws SQLException {
         int index = resultColumn - 1;
-CoreStatement query = (CoreStatement) result.getStatement();
-DB database = query.getDatabase();
-long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
-return switch (database.column_type(statement, index)) {
-                case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
-                case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
-                case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);
-                case Codes.SQLITE_BLOB -> database.column_blob(statement, index);
-                default -> null;
-};
+        CoreStatement query = (CoreStatement) result.getStatement();
+        DB database = query.getDatabase();
+        long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
+        return switch (database.column_type(statement, index)) {
+            case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
+            case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
+            case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);
+            case Codes.SQLITE_BLOB -> database.column_blob(statement, index);
+            default -> null;
+        };
     }
 
     @Override

@@ -36,10 +36,10 @@ final class Surrogates {
     }
 
     static boolean matchesForm(long value) {
-    return value >>> HASH_BITS == LONG_PREFIX;
-}
+        return value >>> HASH_BITS == LONG_PREFIX;
+    }
 
-synchronized void addSurrogate(Column column, Object original, boolean remember, RowWriter output) {
+    synchronized void addSurrogate(Column column, Object original, boolean remember, RowWriter output) {
         byte[] bytes =
                 original instanceof byte[] blob ? blob : original.toString().getBytes(UTF_8);
         long surrogate = (LONG_PREFIX << HASH_BITS) | (Hashing.hashBytes(bytes) >>> (Long.SIZE - HASH_BITS));

@@ -25,7 +25,7 @@ abstract class ValueCodec {
 
     abstract Object encodeLong(Column column, long value);
 
-abstract Object encodeBytes(Column column, Row row, int index);
+    abstract Object encodeBytes(Column column, Row row, int index);
 
     abstract @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException;
 
@@ -44,14 +44,14 @@ abstract Object encodeBytes(Column column, Row row, int index);
             return null;
         }
         boolean isLong = column.kind().isLong();
-long value = isLong ? row.getLong(index) : 0;
-if (isLong ? Surrogates.matchesForm(value) : Surrogates.matchesForm(row, index)) {
-Object original = surrogates.findOriginal(row, index);
-if (original != null || isUnrepresentable(column, row, index)) {
-return original;
-}
-}
-return isLong ? encodeLong(column, value) : encodeBytes(column, row, index);
+        long value = isLong ? row.getLong(index) : 0;
+        if (isLong ? Surrogates.matchesForm(value) : Surrogates.matchesForm(row, index)) {
+            Object original = surrogates.findOriginal(row, index);
+            if (original != null || isUnrepresentable(column, row, index)) {
+                return original;
+            }
+        }
+        return isLong ? encodeLong(column, value) : encodeBytes(column, row, index);
     }
 
     final @Nullable Object encodeMatch(Lookup.Match match, Row row) {

@@ -121,7 +121,7 @@ final class ApplyBenchmark {
     }
 
     private void measureLiveDeliveries() {
-        for (int delivery = 0;  delivery < LIVE_DELIVERY_COUNT; delivery++) {
+        for (int delivery = 0; delivery < LIVE_DELIVERY_COUNT; delivery++) {
             addChunks(
                     PRICE,
                     Operation.UPDATE,

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.protocol.ChunkCodec;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LargeDeliveryTest extends OfficeTestBase {
-    private static final int ROW_COUNT = 2500;
+    private static final int ROW_COUNT = ChunkCodec.MAX_ROW_COUNT + 200;
 
     @BeforeEach
     void createTables() {
@@ -46,6 +47,17 @@ class LargeDeliveryTest extends OfficeTestBase {
 
         assertThat(office.listExceptions()).containsExactly("RETAINED product|9");
         assertThat(listIndexDefinitions()).isEqualTo(indexes);
+    }
+
+    @Test
+    void parksRefusedRowAndHoldsOnlyItsChild() throws SQLException {
+        office.executeSql("ALTER TABLE product ADD CONSTRAINT not_seven CHECK (id <> 7)");
+
+        office.deliverChanges(listInserts());
+
+        assertThat(office.listExceptions()).containsExactly("PARKED product|7", "HELD price|7");
+        assertThat(office.readEntries().getFirst().reason()).contains("not_seven");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2L * ROW_COUNT - 1);
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.postgresql.jdbc.PgResultSet;
 public final class CanonicalRowFormatter {
     private static final int MAX_DOUBLE_PRECISION = 15;
     private static final Pattern PADDED_DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
-    private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:.]+)(\\+00)?");
+    private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:]+)\\.?(\\d*)(\\+00)?");
 
     private final String tableName;
     private final int firstColumnIndex;
@@ -83,7 +83,8 @@ public final class CanonicalRowFormatter {
             case Oid.TIMESTAMP, Oid.TIMESTAMPTZ -> {
                 Matcher parts = ISO_TIMESTAMP.matcher(text);
                 yield parts.matches()
-                        ? parts.group(1) + "T" + parts.group(2) + (parts.group(3) == null ? "" : "+00:00")
+                        ? parts.group(1) + "T" + parts.group(2) + "." + (parts.group(3) + "000000").substring(0, 6)
+                                + (parts.group(4) == null ? "" : "Z")
                         : text;
             }
             default -> text;

@@ -47,7 +47,7 @@ class SliceOracleTest {
                 CREATE TABLE invoice (id, buyer_id, payer_id, total, issued_at);
                 INSERT INTO branch VALUES (1, 'local'), (2, NULL);
                 INSERT INTO account VALUES (1, 1, NULL, 'root'), (2, NULL, 1, 'child'), (3, NULL, 2, '7'), (4, 2, NULL, 'payer');
-                INSERT INTO invoice VALUES (1, 3, 4, 1.5, '2024-01-01T10:00:00+00:00');
+                INSERT INTO invoice VALUES (1, 3, 4, 1.5, '2024-01-01T10:00:00.000000Z');
                 """);
     }
 
