@@ -62,7 +62,8 @@ final class OfficeCommand implements Callable<Integer> {
                 .database(database)
                 .spoolDirectory(spoolDirectory)
                 .deliveryLog(deliveryLog);
-        try (Office office = builder.start();
+        try (HeapLimiter _ = new HeapLimiter();
+                Office office = builder.start();
                 ShutdownHook _ = new ShutdownHook(office::close)) {
             office.awaitTermination();
         }

@@ -6,7 +6,7 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
-import dev.slicerelay.office.apply.OfficeDatabases;
+import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;

@@ -1,0 +1,228 @@
+package dev.slicerelay.office.apply.catalog;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.sql.SqlSession.RowMapper;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Operation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A replicated table together with its local definition and references. {@link BoundSchema} completes it. */
+public final class BoundTable {
+    /**
+     * A foreign key from this table.
+     *
+     * @param reference null if only the office has this foreign key
+     * @param lookup finds the parent of a row of this table
+     */
+    public record ParentLink(String parentName, @Nullable Reference reference, Lookup lookup) {}
+
+    /**
+     * A foreign key to this table.
+     *
+     * @param reference null if only the office has this foreign key
+     * @param lookup finds a child of a row of this table
+     * @param labelMapper converts a result of {@code lookup} to the child's label
+     * @param successorLookup finds the row that has the referenced values now; null if they are the key
+     * @param defersDelete see {@link LocalCatalog.LocalForeignKey}
+     */
+    public record ChildLink(
+            @Nullable Reference reference,
+            Lookup lookup,
+            RowMapper<String> labelMapper,
+            @Nullable Lookup successorLookup,
+            boolean defersDelete,
+            boolean defersUpdate) {}
+
+    private static final Pattern BYTEWISE_TYPE = Pattern.compile("text|uuid|character varying[(\\d)]*");
+
+    private final Schema schema;
+    private final int index;
+    private final Table table;
+    private final LocalTable local;
+    private final String sqlName;
+    private final List<Lookup.Match> columnMatches;
+    private final List<Column> keyColumns;
+    private final List<Integer> writableColumns;
+    private final boolean exactTypes;
+    private final Lookup rowLookup;
+    private final RowMapper<byte[]> rowDecoder;
+    private final List<ParentLink> parentLinks = new ArrayList<>();
+    private final List<ChildLink> childLinks = new ArrayList<>();
+    private final Set<Operation> directOperations = EnumSet.allOf(Operation.class);
+
+    BoundTable(Schema schema, int index, LocalTable local, ValueCodec codec) {
+        this.schema = schema;
+        this.index = index;
+        this.local = local;
+        table = schema.getTable(index);
+        sqlName = local.name().toSql();
+        keyColumns = table.getColumns(table.keyColumns());
+        List<Column> columns = table.columns();
+        List<Integer> indexes = listIndexes(columns);
+        List<LocalColumn> localColumns =
+                columns.stream().map(column -> local.getColumn(column.name())).toList();
+        columnMatches = indexes.stream()
+                .map(column -> new Lookup.Match(
+                        SqlText.quoteName(columns.get(column).name()),
+                        localColumns.get(column).castType(),
+                        column,
+                        columns.get(column),
+                        false))
+                .toList();
+        writableColumns = indexes.stream()
+                .filter(column -> !localColumns.get(column).generated())
+                .toList();
+        exactTypes = writableColumns.size() == columns.size()
+                && indexes.stream()
+                        .allMatch(column -> codec.isExactType(
+                                columns.get(column), localColumns.get(column).type()));
+        List<Lookup.Match> keyMatches = new ArrayList<>();
+        for (Lookup.Match match : matchColumns(table.keyColumns())) {
+            keyMatches.add(new Lookup.Match(
+                    match.expression(), match.castType(), keyMatches.size(), match.valueColumn(), false));
+        }
+        rowLookup =
+                new Lookup(SqlText.joinEach(columnMatches, ", ", Lookup.Match::expression), sqlName, keyMatches, true);
+        rowDecoder = codec.createDecoder(schema, index, indexes);
+        if (!exactTypes) {
+            requireChecks(Operation.INSERT, Operation.UPDATE);
+        }
+        if (!keyColumns.stream().allMatch(this::isComparedBytewise)) {
+            requireChecks(Operation.UPDATE, Operation.DELETE);
+        }
+    }
+
+    /** Where 0 equals -0, or 'a' equals 'A', the delete of an old key would hit the row with the new key. */
+    private boolean isComparedBytewise(Column column) {
+        return switch (column.kind()) {
+            case REAL, DOUBLE, PADDED_TEXT -> false;
+            case NUMERIC -> exactTypes;
+            case TEXT ->
+                local.managed() && BYTEWISE_TYPE.matcher(column.sqlType()).matches();
+            default -> true;
+        };
+    }
+
+    public static List<Integer> listIndexes(List<?> list) {
+        return IntStream.range(0, list.size()).boxed().toList();
+    }
+
+    /** Excludes {@code operations} from the bulk statements of {@code ApplyMode.DIRECT}. */
+    void requireChecks(Operation... operations) {
+        Arrays.stream(operations).forEach(directOperations::remove);
+    }
+
+    public boolean allowsDirect(Operation operation) {
+        return directOperations.contains(operation);
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    public Table getTable() {
+        return table;
+    }
+
+    public LocalTable getLocal() {
+        return local;
+    }
+
+    public String getSqlName() {
+        return sqlName;
+    }
+
+    public String getSqlColumn(int column) {
+        return columnMatches.get(column).expression();
+    }
+
+    public List<Column> getKeyColumns() {
+        return keyColumns;
+    }
+
+    /** Returns the columns that the office database does not generate itself. */
+    public List<Integer> getWritableColumns() {
+        return writableColumns;
+    }
+
+    /** Returns whether every value is known to read back as it was written. */
+    public boolean hasExactTypes() {
+        return exactTypes;
+    }
+
+    public boolean hasSecondaryIndexes() {
+        return local.indexes().size() > 1;
+    }
+
+    /** Returns the lookup of a whole row by its key. */
+    public Lookup getRowLookup() {
+        return rowLookup;
+    }
+
+    public RowMapper<byte[]> getRowDecoder() {
+        return rowDecoder;
+    }
+
+    public List<ParentLink> getParentLinks() {
+        return parentLinks;
+    }
+
+    public List<ChildLink> getChildLinks() {
+        return childLinks;
+    }
+
+    /** Pairs each of {@code columns} with its value in a whole row of this table. */
+    public List<Lookup.Match> matchColumns(List<Integer> columns) {
+        return columns.stream().map(columnMatches::get).toList();
+    }
+
+    public <T> RowBatch createBatch(List<T> elements, Function<T, byte[]> imageOf) {
+        return RowBatch.fromImages(table.columns(), elements, imageOf);
+    }
+
+    public <T> RowBatch createKeyBatch(List<T> elements, Function<T, byte[]> keyOf) {
+        return RowBatch.fromImages(keyColumns, elements, keyOf);
+    }
+
+    public Row parseImage(byte[] image) {
+        return new RowReader(table.columns()).wrap(image);
+    }
+
+    public BitSet findChangedColumns(byte[] oldImage, byte[] newImage) {
+        Row before = parseImage(oldImage);
+        Row after = parseImage(newImage);
+        BitSet changed = new BitSet();
+        for (int column = 0; column < before.getColumnCount(); column++) {
+            changed.set(
+                    column,
+                    before.isNull(column) != after.isNull(column)
+                            || (before.isLong(column)
+                                    ? before.getLong(column) != after.getLong(column)
+                                    : !viewBytes(before, column).equals(viewBytes(after, column))));
+        }
+        return changed;
+    }
+
+    private static ByteBuffer viewBytes(Row row, int column) {
+        return ByteBuffer.wrap(row.getArray(), row.getOffset(column), row.getLength(column));
+    }
+}

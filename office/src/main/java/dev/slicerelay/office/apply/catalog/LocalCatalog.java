@@ -1,0 +1,158 @@
+package dev.slicerelay.office.apply.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalIndex;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tables and foreign keys of an office database at one moment, local ones included. */
+public final class LocalCatalog {
+    private final Comparator<TableName> tableOrder;
+    private final Map<TableName, LocalTable> tables;
+    private final Map<MemberName, LocalForeignKey> foreignKeys = new LinkedHashMap<>();
+
+    /**
+     * A foreign key that the office database declares.
+     *
+     * @param defersDelete whether a referenced row can be deleted with no action on its children and no immediate error
+     * @param defersUpdate the same for a change of the referenced values
+     * @param deferrable whether a child can be written before its parent
+     */
+    public record LocalForeignKey(
+            String name,
+            TableName child,
+            List<String> childColumns,
+            TableName parent,
+            List<String> parentColumns,
+            boolean defersDelete,
+            boolean defersUpdate,
+            boolean deferrable) {
+        /** Returns the join condition between the parent, under the alias {@code p}, and {@code childAlias}. */
+        public String formatJoin(String childAlias) {
+            return SqlText.joinRange(
+                    childColumns.size(),
+                    " AND ",
+                    index -> "p." + SqlText.quoteName(parentColumns.get(index)) + " = " + childAlias + "."
+                            + SqlText.quoteName(childColumns.get(index)));
+        }
+    }
+
+    private record MemberName(TableName table, String name) {}
+
+    /** Reads the catalog with the four queries in the resource directory {@code directory}. */
+    public LocalCatalog(SqlSession session, String directory, Comparator<String> nameOrder) throws SQLException {
+        tableOrder = Comparator.comparing(TableName::namespace).thenComparing(TableName::name, nameOrder);
+        tables = new TreeMap<>(tableOrder);
+        session.scanRows(SqlText.loadResource(directory + "/tables"), result -> {
+            TableName name = readName(result, 1);
+            tables.put(
+                    name,
+                    new LocalTable(
+                            name,
+                            result.getString(3),
+                            result.getBoolean(4),
+                            result.getBoolean(5),
+                            new ArrayList<>(),
+                            new ArrayList<>(),
+                            nameOrder));
+        });
+        session.scanRows(SqlText.loadResource(directory + "/columns"), this::addColumn);
+        session.scanRows(SqlText.loadResource(directory + "/indexes"), this::addIndexColumn);
+        session.scanRows(SqlText.loadResource(directory + "/foreign-keys"), this::addForeignKeyColumn);
+    }
+
+    @Nullable
+    public LocalTable findTable(TableName name) {
+        return tables.get(name);
+    }
+
+    public LocalTable getTable(TableName name) {
+        return requireNonNull(tables.get(name), name::toString);
+    }
+
+    List<LocalForeignKey> getForeignKeys() {
+        return List.copyOf(foreignKeys.values());
+    }
+
+    public List<LocalForeignKey> getForeignKeysFrom(TableName child) {
+        return foreignKeys.values().stream()
+                .filter(key -> isSameTable(key.child(), child))
+                .toList();
+    }
+
+    public List<LocalForeignKey> getForeignKeysTo(TableName parent) {
+        return foreignKeys.values().stream()
+                .filter(key -> isSameTable(key.parent(), parent))
+                .toList();
+    }
+
+    public boolean isSameTable(TableName first, TableName second) {
+        return tableOrder.compare(first, second) == 0;
+    }
+
+    private void addColumn(ResultSet result) throws SQLException {
+        LocalTable table = tables.get(readName(result, 1));
+        if (table != null) {
+            table.columns()
+                    .add(new LocalColumn(
+                            result.getString(3),
+                            result.getString(4),
+                            result.getString(5),
+                            result.getBoolean(6),
+                            result.getBoolean(7)));
+        }
+    }
+
+    private void addIndexColumn(ResultSet result) throws SQLException {
+        LocalTable table = tables.get(readName(result, 1));
+        if (table == null) {
+            return;
+        }
+        String name = result.getString(3);
+        LocalIndex index = table.indexes().stream()
+                .filter(other -> other.name().equals(name))
+                .findFirst()
+                .orElse(null);
+        if (index == null) {
+            index = new LocalIndex(
+                    name, new ArrayList<>(), result.getBoolean(5), result.getBoolean(6), result.getBoolean(7));
+            table.indexes().add(index);
+        }
+        index.columns().add(result.getString(4));
+    }
+
+    private void addForeignKeyColumn(ResultSet result) throws SQLException {
+        MemberName name = new MemberName(readName(result, 1), result.getString(3));
+        LocalForeignKey key = foreignKeys.get(name);
+        if (key == null) {
+            key = new LocalForeignKey(
+                    name.name(),
+                    name.table(),
+                    new ArrayList<>(),
+                    readName(result, 4),
+                    new ArrayList<>(),
+                    result.getBoolean(8),
+                    result.getBoolean(9),
+                    result.getBoolean(10));
+            foreignKeys.put(name, key);
+        }
+        key.childColumns().add(result.getString(6));
+        key.parentColumns().add(result.getString(7));
+    }
+
+    private static TableName readName(ResultSet result, int column) throws SQLException {
+        return new TableName(result.getString(column), result.getString(column + 1));
+    }
+}

@@ -1,0 +1,91 @@
+package dev.slicerelay.office.apply.catalog;
+
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A table as the office database defines it, whether replicated or not.
+ *
+ * @param definition SQLite's CREATE TABLE statement; empty in PostgreSQL
+ * @param managed whether the office process created the table, as opposed to the user
+ * @param nameOrder compares identifiers as the database does
+ */
+public record LocalTable(
+        TableName name,
+        String definition,
+        boolean managed,
+        boolean hasTriggers,
+        List<LocalColumn> columns,
+        List<LocalIndex> indexes,
+        Comparator<String> nameOrder) {
+
+    /** {@code castType} is {@code type} without the length or precision, to which a cast would silently truncate. */
+    public record LocalColumn(String name, String type, String castType, boolean notNull, boolean generated) {}
+
+    /** An expression appears in {@code columns} as an empty name. */
+    public record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {
+        public String formatCreateStatement(TableName table) {
+            return "CREATE " + (unique ? "UNIQUE " : "") + "INDEX " + SqlText.quoteName(name) + " ON " + table.toSql()
+                    + " (" + SqlText.quoteNames(columns) + ")";
+        }
+
+        public String formatDropStatement(TableName table) {
+            return "DROP INDEX " + new TableName(table.namespace(), name).toSql();
+        }
+    }
+
+    public LocalTable copyTable() {
+        return new LocalTable(name, definition, managed, hasTriggers, columns, new ArrayList<>(indexes), nameOrder);
+    }
+
+    public Optional<LocalColumn> findColumn(String columnName) {
+        return columns.stream()
+                .filter(column -> nameOrder.compare(column.name(), columnName) == 0)
+                .findFirst();
+    }
+
+    public LocalColumn getColumn(String columnName) {
+        return findColumn(columnName)
+                .orElseThrow(() -> new OfficeDatabaseException(
+                        "table " + name + " in the office database has no column " + columnName + "; add that column"));
+    }
+
+    public List<String> getPrimaryKey() {
+        return indexes.stream()
+                .filter(LocalIndex::primary)
+                .map(LocalIndex::columns)
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    public boolean hasUniqueIndex(List<String> columnNames) {
+        return indexes.stream()
+                .anyMatch(index -> index.unique() && !index.partial() && isSameSet(index.columns(), columnNames));
+    }
+
+    /** Returns whether an index starts with {@code columnNames}, in any order. */
+    public boolean hasIndexPrefix(List<String> columnNames) {
+        return indexes.stream()
+                .anyMatch(index -> !index.partial()
+                        && index.columns().size() >= columnNames.size()
+                        && isSameSet(index.columns().subList(0, columnNames.size()), columnNames));
+    }
+
+    public boolean isSameSet(List<String> first, List<String> second) {
+        return first.size() == second.size() && second.stream().allMatch(column -> findIndex(first, column) >= 0);
+    }
+
+    /** Returns the index of {@code columnName} in {@code columnNames}, or -1. */
+    public int findIndex(List<String> columnNames, String columnName) {
+        return IntStream.range(0, columnNames.size())
+                .filter(index -> nameOrder.compare(columnNames.get(index), columnName) == 0)
+                .findFirst()
+                .orElse(-1);
+    }
+}

@@ -1,0 +1,20 @@
+package dev.slicerelay.office.apply.catalog;
+
+import dev.slicerelay.model.Column;
+import java.util.List;
+
+/**
+ * A query for the first row that matches some values of an input row.
+ *
+ * @param outputs the SQL select list
+ * @param from the SQL FROM clause
+ * @param locking whether other connections must be kept from changing or referencing the row found
+ */
+public record Lookup(String outputs, String from, List<Match> matches, boolean locking) {
+    /**
+     * The condition that {@code expression}, of the type {@code castType}, equals one value of the input row.
+     *
+     * @param normalized whether the value is compared without padding or trailing zeros, since the two types differ
+     */
+    public record Match(String expression, String castType, int valueIndex, Column valueColumn, boolean normalized) {}
+}

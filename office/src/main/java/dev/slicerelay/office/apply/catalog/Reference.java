@@ -1,0 +1,74 @@
+package dev.slicerelay.office.apply.catalog;
+
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Schema;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One foreign key of the schema, with an encoding of its values that is equal at both ends. Not thread-safe. */
+public final class Reference {
+    private final ForeignKey foreignKey;
+    private final ReferenceKey encoder;
+    /** Identifies the referenced table and columns, which several foreign keys may share. */
+    private final int target;
+
+    private final RowReader childReader;
+    private final RowReader parentReader;
+
+    private Reference(Schema schema, int index) {
+
+        foreignKey = schema.foreignKeys().get(index);
+        encoder = ReferenceKey.forForeignKey(schema, foreignKey);
+        childReader = new RowReader(schema.getTable(foreignKey.childTable()).columns());
+        parentReader = new RowReader(schema.getTable(foreignKey.parentTable()).columns());
+        target = IntStream.rangeClosed(0, index)
+                .filter(other -> hasSameTarget(
+                        schema.foreignKeys().get(other), schema.foreignKeys().get(index)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public static List<Reference> listReferences(Schema schema) {
+        return IntStream.range(0, schema.foreignKeys().size())
+                .mapToObj(index -> new Reference(schema, index))
+                .toList();
+    }
+
+    private static boolean hasSameTarget(ForeignKey first, ForeignKey second) {
+        return first.parentTable() == second.parentTable()
+                && Set.copyOf(first.parentColumns()).equals(Set.copyOf(second.parentColumns()));
+    }
+
+    public ForeignKey getForeignKey() {
+        return foreignKey;
+    }
+
+    /** Returns the value that a child row references, or null if it references nothing. */
+    public byte @Nullable [] encodeChild(byte[] image) {
+        return encodeChild(childReader.wrap(image));
+    }
+
+    public byte @Nullable [] encodeChild(Row row) {
+        return addTarget(encoder.encodeChild(row));
+    }
+
+    /** Returns the value by which a parent row is referenced, or null if it cannot be. */
+    public byte @Nullable [] encodeParent(byte[] image) {
+        return addTarget(encoder.encodeParent(parentReader.wrap(image)));
+    }
+
+    private byte @Nullable [] addTarget(byte @Nullable [] value) {
+        return value == null
+                ? null
+                : ByteBuffer.allocate(Integer.BYTES + value.length)
+                        .putInt(target)
+                        .put(value)
+                        .array();
+    }
+}

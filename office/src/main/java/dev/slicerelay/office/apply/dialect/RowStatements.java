@@ -1,0 +1,34 @@
+package dev.slicerelay.office.apply.dialect;
+
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
+public interface RowStatements {
+    /** Receives the row that a {@link Lookup} found for the input row at {@code rowIndex}. */
+    @FunctionalInterface
+    interface MatchConsumer {
+        void accept(int rowIndex, ResultSet result) throws SQLException;
+    }
+
+    ValueCodec getCodec();
+
+    int insertRows(BoundTable table, RowBatch rows) throws SQLException;
+
+    /**
+     * Inserts by the fastest means. A conflict or refusal may leave some or all of the rows uninserted
+     * with no error. After an error, the transaction must be rolled back.
+     */
+    int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException;
+
+    int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
+
+    int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
+
+    void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
+}

@@ -1,0 +1,96 @@
+package dev.slicerelay.office.apply.dialect;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The DDL of an office database. This class has the statements that both dialects share. */
+public abstract class SchemaStatements {
+    protected final Dialect dialect;
+    protected final SqlSession session;
+
+    /** Constraints for one table. If {@code validate}, adding them fails if an existing row violates one. */
+    public record NewForeignKeys(TableName table, List<String> definitions, boolean validate) {}
+
+    protected SchemaStatements(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+    }
+
+    public abstract String getColumnType(Column column);
+
+    /** Creates a table with its primary key. Other columns are nullable, because the source has checked them. */
+    public abstract void createTable(Table table) throws SQLException;
+
+    public abstract void renameTable(TableName from, TableName to) throws SQLException;
+
+    /** Returns whether a change from {@code from} to {@code to} changes the stored values or the declared type. */
+    public abstract boolean needsRetype(Column from, Column to);
+
+    /** Returns whether {@link #formatConversion} gives a usable result for each value of {@code from} in the table. */
+    public abstract boolean canConvert(TableName table, Column from, Column to) throws SQLException;
+
+    public abstract String formatConversion(String columnName, Column to);
+
+    public abstract void retypeColumn(TableName table, Column column, String expression) throws SQLException;
+
+    public abstract void dropPrimaryKey(TableName table) throws SQLException;
+
+    public abstract void addPrimaryKey(Table table) throws SQLException;
+
+    public abstract boolean canDeclareForeignKey(Column child, Column parent);
+
+    public abstract List<String> readOwnForeignKeyNames(TableName table) throws SQLException;
+
+    public abstract void addForeignKeys(List<NewForeignKeys> additions) throws SQLException;
+
+    public abstract void dropForeignKey(TableName table, String name) throws SQLException;
+
+    /** Makes {@link Dialect#pollExternalWrites} cover {@code table}. Idempotent. */
+    public abstract void watchWrites(TableName table) throws SQLException;
+
+    /** Makes DDL possible on tables that the transaction has written to. */
+    public abstract void finishWrites() throws SQLException;
+
+    public void dropColumn(TableName table, String columnName) throws SQLException {
+        alterTable(table, "DROP COLUMN " + SqlText.quoteName(columnName));
+    }
+
+    public final void addColumn(TableName table, Column column) throws SQLException {
+        alterTable(table, "ADD COLUMN " + formatColumn(column));
+    }
+
+    public final void renameColumn(TableName table, String from, String to) throws SQLException {
+        alterTable(table, "RENAME COLUMN " + SqlText.quoteName(from) + " TO " + SqlText.quoteName(to));
+    }
+
+    public final void dropNotNull(TableName table, String columnName) throws SQLException {
+        alterTable(table, "ALTER COLUMN " + SqlText.quoteName(columnName) + " DROP NOT NULL");
+    }
+
+    public final void alterTable(TableName table, String action) throws SQLException {
+        session.executeSql("ALTER TABLE " + table.toSql() + " " + action);
+    }
+
+    public final String formatCreateTable(Table table) {
+        return "CREATE TABLE " + dialect.getTableName(table).toSql() + " (\n  "
+                + SqlText.joinEach(table.columns(), ",\n  ", this::formatColumn) + ",\n  " + formatPrimaryKey(table)
+                + "\n)";
+    }
+
+    /** The constraint's name marks the table as {@code LocalTable.managed}, and must be unique in the database. */
+    public static String formatPrimaryKey(Table table) {
+        String name = SqlText.OWN_PREFIX + "key_" + table.id() + "_"
+                + Integer.toHexString(table.name().hashCode());
+        return "CONSTRAINT " + SqlText.quoteName(name) + " PRIMARY KEY ("
+                + SqlText.quoteNames(SqlText.getColumnNames(table, table.keyColumns())) + ")";
+    }
+
+    private String formatColumn(Column column) {
+        return (SqlText.quoteName(column.name()) + " " + getColumnType(column)).stripTrailing();
+    }
+}

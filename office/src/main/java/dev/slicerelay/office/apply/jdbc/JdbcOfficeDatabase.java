@@ -1,0 +1,176 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.dialect.Backend;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An {@link OfficeDatabase} that replaces its {@link DatabaseWriter} whenever that becomes unusable. */
+final class JdbcOfficeDatabase implements OfficeDatabase {
+    private static final Logger LOG = LoggerFactory.getLogger(JdbcOfficeDatabase.class);
+
+    private final Backend backend;
+    private final String officeId;
+    private final String sourceId;
+    private final DriftMonitor drift = new DriftMonitor();
+    private final List<SnapshotInspection> inspections = new ArrayList<>();
+    private @Nullable DatabaseWriter writer;
+    private long exceptionVersion;
+    private String deliveryError = "";
+    private boolean closed;
+
+    @FunctionalInterface
+    private interface WriterCall<T> {
+        T apply(DatabaseWriter writer) throws SQLException;
+    }
+
+    JdbcOfficeDatabase(Backend backend, String officeId, String sourceId) {
+        this.backend = backend;
+        this.officeId = officeId;
+        this.sourceId = sourceId;
+    }
+
+    @Override
+    public OfficeReport getReport() {
+        return callWriter(current -> {
+            current.pollExternalWrites();
+            return new OfficeReport(
+                    current.getPosition(),
+                    drift.getRowCount(),
+                    current.getExceptionCount(State.PARKED),
+                    current.getExceptionCount(State.HELD),
+                    current.getExceptionCount(State.RETAINED),
+                    drift.isAuditRequested(),
+                    deliveryError);
+        });
+    }
+
+    @Override
+    public @Nullable Schema getSchema() {
+        return callWriter(current -> Optional.ofNullable(current.getSchema())).orElse(null);
+    }
+
+    @Override
+    public void applyDelivery(
+            Schema schema,
+            Position from,
+            Supplier<Position> to,
+            Iterable<Message.Chunk> chunks,
+            long expectedRowCount) {
+        try {
+            deliveryError = callWriter(current -> {
+                if (!current.getPosition().equals(from)) {
+                    throw new OfficeDatabaseException(
+                            "the delivery starts at " + from + ", but the office is at " + current.getPosition());
+                }
+                Schema stored = current.getSchema();
+                if (stored != null && !stored.equals(schema)) {
+                    // In PostgreSQL, DDL would wait for their table locks.
+                    inspections.forEach(SnapshotInspection::close);
+                }
+                current.applyDelivery(schema, to, chunks, expectedRowCount);
+                return "";
+            });
+        } catch (OfficeDatabaseException e) {
+            deliveryError = String.valueOf(e.getMessage());
+            throw e;
+        }
+    }
+
+    @Override
+    public boolean retryExceptions() {
+        return callWriter(DatabaseWriter::retryExceptions);
+    }
+
+    @Override
+    public long getExceptionVersion() {
+        return exceptionVersion + (writer == null ? 0 : writer.getExceptionWriteCount());
+    }
+
+    @Override
+    public ExceptionPage readExceptions(long cursor, int limit) {
+        return callWriter(current -> current.readExceptions(cursor, limit));
+    }
+
+    @Override
+    public Inspection openInspection(Schema schema) {
+        SnapshotInspection inspection = callWriter(current -> {
+            current.pollExternalWrites();
+            return new SnapshotInspection(backend, current.getSchema(), schema, drift);
+        });
+        inspections.removeIf(SnapshotInspection::isClosed);
+        inspections.add(inspection);
+        return inspection;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        inspections.forEach(SnapshotInspection::close);
+        closeWriter();
+        backend.close();
+    }
+
+    private <T> T callWriter(WriterCall<T> call) {
+        DatabaseWriter current = writer == null ? openWriter() : writer;
+        writer = current;
+        try {
+            return call.apply(current);
+        } catch (SQLException e) {
+            throw new OfficeDatabaseException("office database error: " + current.describeError(e), e);
+        } finally {
+            if (!current.isUsable()) {
+                closeWriter();
+            }
+        }
+    }
+
+    private DatabaseWriter openWriter() {
+        if (closed) {
+            throw new OfficeDatabaseException("the office database is closed");
+        }
+        try {
+            Dialect dialect = backend.openWriter();
+            try {
+                return new DatabaseWriter(dialect, officeId, sourceId, drift);
+            } catch (SQLException | RuntimeException e) {
+                dialect.close();
+                throw e;
+            }
+        } catch (SQLException e) {
+            throw new OfficeDatabaseException("cannot open the office database: " + e.getMessage(), e);
+        } catch (ConfigurationException e) {
+            // After a lost connection, this process's own previous session may still hold the lock.
+            boolean isReconnect = exceptionVersion > 0;
+            throw isReconnect ? new OfficeDatabaseException(String.valueOf(e.getMessage()), e) : e;
+        }
+    }
+
+    private void closeWriter() {
+        DatabaseWriter current = writer;
+        if (current == null) {
+            return;
+        }
+        exceptionVersion = getExceptionVersion() + 1;
+        writer = null;
+        try {
+            current.close();
+        } catch (SQLException e) {
+            LOG.warn("Cannot close the office database: {}", current.describeError(e));
+        }
+    }
+}

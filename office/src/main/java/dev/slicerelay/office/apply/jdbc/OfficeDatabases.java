@@ -1,0 +1,44 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.dialect.Backend;
+import dev.slicerelay.office.apply.postgres.PostgresBackend;
+import dev.slicerelay.office.apply.sqlite.SqliteBackend;
+import java.nio.file.Path;
+
+/** Opens office databases. */
+public final class OfficeDatabases {
+    private OfficeDatabases() {}
+
+    /**
+     * Opens or creates the database of an office. If it was filled from a source with another {@code sourceId}, its
+     * position is reset, so that the relay reconciles its rows.
+     *
+     * @param target a SQLite file or a PostgreSQL URL
+     * @throws ConfigurationException if the database belongs to another office, is in use, or has a newer format
+     * @throws OfficeDatabaseException if a later attempt may succeed
+     */
+    public static OfficeDatabase open(String target, String officeId, String sourceId) {
+        OfficeDatabase database = new JdbcOfficeDatabase(createBackend(target), officeId, sourceId);
+        try {
+            database.getReport();
+            return database;
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static Backend createBackend(String target) {
+        if (PostgresUrl.hasScheme(target)) {
+            return new PostgresBackend(PostgresUrl.parse(target));
+        }
+        if (target.isBlank() || target.contains("://") || target.startsWith("jdbc:")) {
+            throw new ConfigurationException(
+                    "the office database must be the path of a SQLite file or a postgresql:// URL");
+        }
+        return new SqliteBackend(Path.of(target));
+    }
+}

@@ -1,0 +1,183 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.dialect.Backend;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.SchemaMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.StateTables;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An office's inventory, read in one snapshot on its own connection. */
+final class SnapshotInspection implements OfficeDatabase.Inspection {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotInspection.class);
+
+    private final Dialect reader;
+    private final @Nullable Schema stored;
+    private final Schema schema;
+    /** A migration discards the exceptions, so under another schema the inventory has the real rows only. */
+    private final boolean sameSchema;
+
+    private final DriftMonitor drift;
+    private final DriftMonitor.Mark mark;
+    private final BitSet scannedTables = new BitSet();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private @Nullable LocalCatalog catalog;
+    private @Nullable SchemaMapping schemaMapping;
+    private long storedRowCount;
+    /** Whether the scan is looking for orphans and has found none. */
+    private boolean orphanFree;
+
+    /** Takes the snapshot. No delivery may commit during the call. */
+    SnapshotInspection(Backend backend, @Nullable Schema stored, Schema schema, DriftMonitor drift)
+            throws SQLException {
+        this.stored = stored;
+        this.schema = schema;
+        this.drift = drift;
+        sameSchema = schema.equals(stored);
+        orphanFree = sameSchema && drift.mayHaveOrphans();
+        reader = backend.openReader();
+        try {
+            new StateTables(reader).readState();
+        } catch (SQLException e) {
+            reader.close();
+            throw e;
+        }
+        mark = drift.startInspection();
+    }
+
+    boolean isClosed() {
+        return closed.get();
+    }
+
+    @Override
+    public synchronized void scanTable(int table, Consumer<Row> consumer) {
+        try {
+            requireOpen();
+            if (schemaMapping == null) {
+                catalog = reader.readCatalog();
+                schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
+            }
+            TableMapping mapping = schemaMapping.mapTable(table);
+            long[] pendingKeyHashes = sameSchema ? scanPendingImages(table, consumer) : new long[0];
+            long rowCount = mapping == null || mapping.reloaded()
+                    ? 0
+                    : scanStoredRows(table, mapping, pendingKeyHashes, consumer);
+            if (!scannedTables.get(table)) {
+                orphanFree = orphanFree
+                        && mapping != null
+                        && isOrphanFree(mapping.local().name());
+                scannedTables.set(table);
+                storedRowCount += rowCount;
+                if (isComplete()) {
+                    drift.completeInspection(mark, storedRowCount, orphanFree);
+                }
+            }
+        } catch (SQLException e) {
+            throw new OfficeDatabaseException(
+                    "cannot read table " + schema.getTable(table).getDisplayName() + ": " + reader.describeError(e), e);
+        }
+    }
+
+    /** Returns the sorted key hashes of the table's exceptions. */
+    private long[] scanPendingImages(int table, Consumer<Row> consumer) throws SQLException {
+        RowReader row = new RowReader(schema.getTable(table).columns());
+        LongStream.Builder keyHashes = LongStream.builder();
+        new StateTables(reader).scanExceptions(table, change -> {
+            keyHashes.add(Hashing.hashBytes(change.key));
+            if (!change.isDelete()) {
+                consumer.accept(row.wrap(change.getImage()));
+            }
+        });
+        long[] sorted = keyHashes.build().toArray();
+        Arrays.sort(sorted);
+        return sorted;
+    }
+
+    private long scanStoredRows(int table, TableMapping mapping, long[] pendingKeyHashes, Consumer<Row> consumer)
+            throws SQLException {
+        RowReader row = new RowReader(mapping.table().columns());
+        SqlSession.RowMapper<byte[]> decoder = reader.getRowStatements()
+                .getCodec()
+                .createDecoder(schema, table, BoundTable.listIndexes(mapping.columns()));
+        long[] rowCount = new long[1];
+        String sql = "SELECT " + SqlText.joinEach(mapping.columns(), ", ", ColumnMapping::expression) + " FROM "
+                + mapping.local().name().toSql();
+        reader.getSession().scanRows(sql, result -> {
+            requireOpen();
+            rowCount[0]++;
+            row.wrap(decoder.mapRow(result));
+            if (pendingKeyHashes.length == 0
+                    || Arrays.binarySearch(
+                                    pendingKeyHashes, Hashing.hashBytes(RowWriter.encodeKey(mapping.table(), row)))
+                            < 0) {
+                consumer.accept(row);
+            }
+        });
+        return rowCount[0];
+    }
+
+    private boolean isOrphanFree(TableName table) throws SQLException {
+        try {
+            for (LocalCatalog.LocalForeignKey key : requireNonNull(catalog).getForeignKeysFrom(table)) {
+                if (reader.hasUndetectedOrphan(key)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (SQLException e) {
+            // SQLite cannot check a foreign key whose parent table has been dropped.
+            return false;
+        }
+    }
+
+    private boolean isComplete() {
+        return scannedTables.cardinality() == schema.tables().size();
+    }
+
+    private void requireOpen() {
+        if (closed.get()) {
+            throw new OfficeDatabaseException("the inspection is closed");
+        }
+    }
+
+    /** Stops a scan on another thread at its next row, and waits for that. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        synchronized (this) {
+            if (!isComplete()) {
+                drift.abandonInspection();
+            }
+            try {
+                reader.close();
+            } catch (SQLException e) {
+                LOG.warn("Cannot close the connection of an inspection: {}", reader.describeError(e));
+            }
+        }
+    }
+}

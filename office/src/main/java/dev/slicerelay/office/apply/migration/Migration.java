@@ -1,0 +1,259 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the office database match a schema, inside one transaction: {@link #prepareTables} before the rows are written,
+ * and {@link #finishTables} afterwards. With an unchanged schema it restores what has been dropped by hand.
+ *
+ * <p>A new table gets its indexes and foreign keys after its rows, which is much faster than maintaining them.
+ */
+public final class Migration {
+    private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+
+    private final Dialect dialect;
+    private final SqlSession session;
+    private final SchemaStatements statements;
+    private final @Nullable Schema stored;
+    private final Schema schema;
+    private final SchemaObjects objects;
+    private final BitSet createdTables = new BitSet();
+    private final BitSet unindexedTables = new BitSet();
+    private final List<String> problems = new ArrayList<>();
+    private boolean restoredObjects;
+    private boolean changedCatalog;
+
+    public Migration(Dialect dialect, @Nullable Schema stored, Schema schema) {
+        this.dialect = dialect;
+        this.stored = stored;
+        this.schema = schema;
+        session = dialect.getSession();
+        statements = dialect.getSchemaStatements();
+        objects = new SchemaObjects(dialect, schema);
+    }
+
+    /** Returns whether a table or column of the stored schema was missing, so that its values are missing now. */
+    public boolean hasRestoredObjects() {
+        return restoredObjects;
+    }
+
+    public boolean hasChangedCatalog() {
+        return changedCatalog || restoredObjects || !schema.equals(stored);
+    }
+
+    /** Returns why indexes could not be created. A unique one fails while an outdated row has a duplicate value. */
+    public List<String> getProblems() {
+        return problems;
+    }
+
+    public BoundSchema prepareTables() throws SQLException {
+        LocalCatalog catalog = dialect.readCatalog();
+        requireDistinctNames(catalog);
+        SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
+        List<TableMapping> mappings = new ArrayList<>();
+        for (int table = 0; table < schema.tables().size(); table++) {
+            TableMapping mapping = schemaMapping.mapTable(table);
+            if (mapping == null) {
+                createdTables.set(table);
+            } else {
+                requireColumns(mapping);
+                mappings.add(mapping);
+            }
+            restoredObjects |= schema.equals(stored)
+                    && (mapping == null || mapping.columns().stream().anyMatch(column -> column.previous() == null));
+        }
+        if (stored != null && !stored.equals(schema)) {
+            objects.dropObsoleteObjects(findLocalTables(catalog, stored.tables()));
+            removeTables(
+                    findLocalTables(catalog, schemaMapping.listRemovedTables()).reversed());
+            renameTables(mappings);
+        }
+        for (TableMapping mapping : mappings) {
+            if (mapping.previous() != null) {
+                new TableMigration(dialect, mapping, mapping.previous()).migrateTable();
+            }
+        }
+        for (int table : createdTables.stream().toArray()) {
+            statements.createTable(schema.getTable(table));
+        }
+        unindexedTables.or(createdTables);
+        createIndexes(hasChangedCatalog() ? dialect.readCatalog() : catalog, table -> !createdTables.get(table));
+        return new BoundSchema(
+                schema,
+                dialect,
+                hasChangedCatalog() ? dialect.readCatalog() : catalog,
+                key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
+    }
+
+    public void createPostponedIndexes() throws SQLException {
+        if (!unindexedTables.isEmpty()) {
+            createIndexes(dialect.readCatalog(), unindexedTables::get);
+            unindexedTables.clear();
+        }
+    }
+
+    /** Returns the foreign keys against which the rows that the office already had have never been checked. */
+    public List<ForeignKey> listUncheckedKeys() {
+        Set<String> checkedNames = new HashSet<>();
+        if (stored != null) {
+            for (ForeignKey key : stored.foreignKeys()) {
+                checkedNames.add(SchemaObjects.getForeignKeyName(stored, key));
+            }
+        }
+        return schema.foreignKeys().stream()
+                .filter(key -> !createdTables.get(key.childTable())
+                        && !checkedNames.contains(SchemaObjects.getForeignKeyName(schema, key)))
+                .toList();
+    }
+
+    public void finishTables() throws SQLException {
+        statements.finishWrites();
+        if (!problems.isEmpty() || !unindexedTables.isEmpty()) {
+            problems.clear();
+            createIndexes(dialect.readCatalog(), table -> true);
+        }
+        LocalCatalog catalog = dialect.readCatalog();
+        List<SchemaStatements.NewForeignKeys> additions = new ArrayList<>();
+        for (int table = 0; table < schema.tables().size(); table++) {
+            LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
+            List<String> missingKeys = local.managed() ? objects.listMissingForeignKeys(table, catalog) : List.of();
+            if (!missingKeys.isEmpty()) {
+                additions.add(new SchemaStatements.NewForeignKeys(local.name(), missingKeys, createdTables.get(table)));
+            }
+            recordProblem(local, dialect.runInSavepoint(() -> statements.watchWrites(local.name())));
+        }
+        if (!additions.isEmpty()) {
+            statements.addForeignKeys(additions);
+            changedCatalog = true;
+        }
+    }
+
+    public long countRows() throws SQLException {
+        long[] count = new long[1];
+        for (Table table : schema.tables()) {
+            session.scanRows(
+                    "SELECT count(*) FROM " + dialect.getTableName(table).toSql(),
+                    result -> count[0] += result.getLong(1));
+        }
+        return count[0];
+    }
+
+    private void createIndexes(LocalCatalog catalog, IntPredicate tableFilter) throws SQLException {
+        for (int table :
+                IntStream.range(0, schema.tables().size()).filter(tableFilter).toArray()) {
+            LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
+            for (String sql : objects.listMissingIndexes(table, local)) {
+                SQLException error = dialect.runInSavepoint(() -> session.executeSql(sql));
+                changedCatalog |= error == null;
+                recordProblem(local, error);
+            }
+        }
+    }
+
+    private void recordProblem(LocalTable table, @Nullable SQLException error) {
+        if (error != null) {
+            problems.add("table " + table.name() + ": " + dialect.describeError(error));
+        }
+    }
+
+    /** A table of the user's making must have every column, except those that the source has added since. */
+    private static void requireColumns(TableMapping mapping) {
+        if (mapping.previous() == null) {
+            mapping.table().columns().forEach(column -> mapping.local().getColumn(column.name()));
+        } else if (!mapping.local().managed()) {
+            mapping.table().columns().stream()
+                    .filter(mapping.previous().columns()::contains)
+                    .forEach(column -> mapping.local().getColumn(column.name()));
+        }
+    }
+
+    private void requireDistinctNames(LocalCatalog catalog) {
+        List<TableName> names =
+                schema.tables().stream().map(dialect::getTableName).toList();
+        for (int index = 0; index < names.size(); index++) {
+            for (TableName earlier : names.subList(0, index)) {
+                if (catalog.isSameTable(earlier, names.get(index))) {
+                    throw new OfficeDatabaseException("the office database cannot distinguish the table names "
+                            + earlier + " and " + names.get(index)
+                            + "; rename one at the source, or use PostgreSQL for this office");
+                }
+            }
+        }
+    }
+
+    private List<LocalTable> findLocalTables(LocalCatalog catalog, List<Table> tables) {
+        return tables.stream()
+                .map(table -> catalog.findTable(dialect.getTableName(table)))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** A table that the user made, or that local objects need, stays as a local table with only its referenced rows. */
+    private void removeTables(List<LocalTable> tables) throws SQLException {
+        for (LocalTable table : tables) {
+            String name = table.name().toSql();
+            List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
+                    .filter(key -> !key.child().equals(table.name()))
+                    .toList();
+            if (table.managed()
+                    && keys.isEmpty()
+                    && dialect.runInSavepoint(() -> session.executeSql("DROP TABLE " + name)) == null) {
+                continue;
+            }
+            session.executeSql("DELETE FROM " + name + " AS p WHERE true"
+                    + SqlText.joinEach(
+                            keys,
+                            "",
+                            key -> " AND NOT EXISTS (SELECT 1 FROM "
+                                    + key.child().toSql() + " c WHERE " + key.formatJoin("c") + ")"));
+            LOG.warn(
+                    "Table {} is no longer replicated. It remains as a local table with the rows that local rows reference",
+                    table.name());
+        }
+    }
+
+    /** Renames through temporary names, since tables may have swapped theirs. */
+    private void renameTables(List<TableMapping> mappings) throws SQLException {
+        Map<TableName, TableName> newNames = new LinkedHashMap<>();
+        for (TableMapping mapping : mappings) {
+            TableName name = dialect.getTableName(mapping.table());
+            if (mapping.previous() != null
+                    && !dialect.getTableName(mapping.previous()).equals(name)) {
+                TableName temporary =
+                        new TableName(mapping.local().name().namespace(), SqlText.OWN_PREFIX + newNames.size());
+                statements.renameTable(mapping.local().name(), temporary);
+                newNames.put(temporary, name);
+            }
+        }
+        for (Map.Entry<TableName, TableName> rename : newNames.entrySet()) {
+            statements.renameTable(rename.getKey(), rename.getValue());
+        }
+    }
+}

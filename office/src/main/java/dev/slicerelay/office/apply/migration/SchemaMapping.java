@@ -1,0 +1,145 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the tables and columns of a schema to those that the office database has. An inspection reports, and a migration
+ * stores, the result of the same expressions, so the relay's difference applies to exactly the migrated rows.
+ */
+public final class SchemaMapping {
+    /** The expression of a column whose values the relay has to send. */
+    static final String NO_VALUE = "NULL";
+
+    private final Dialect dialect;
+    private final LocalCatalog catalog;
+    private final Schema schema;
+    private final boolean sameCatalog;
+    private final List<Table> storedTables;
+    private final Map<Table, Table> previousTables;
+
+    /**
+     * One column of the new schema.
+     *
+     * @param previous the column's definition in the stored schema, or null if the office does not have the column
+     * @param expression the value after the migration, in terms of the columns before it
+     */
+    public record ColumnMapping(Column column, @Nullable Column previous, String expression, boolean retyped) {}
+
+    /**
+     * A table that exists in the office database.
+     *
+     * @param previous its definition in the stored schema, or null if it has not been replicated to before
+     * @param reloaded whether its rows cannot be given their new keys, so that the table counts as empty
+     */
+    public record TableMapping(
+            Table table,
+            @Nullable Table previous,
+            LocalTable local,
+            List<ColumnMapping> columns,
+            boolean keyChanged,
+            boolean reloaded) {}
+
+    public SchemaMapping(Dialect dialect, LocalCatalog catalog, @Nullable Schema stored, Schema schema) {
+        this.dialect = dialect;
+        this.catalog = catalog;
+        this.schema = schema;
+        sameCatalog = stored != null && stored.catalogId() == schema.catalogId();
+        storedTables = stored == null ? List.of() : stored.tables();
+        previousTables = matchElements(storedTables, schema.tables(), sameCatalog, Table::id, Table::getDisplayName);
+    }
+
+    /** Returns the stored schema's tables that are no longer replicated, parents first. */
+    List<Table> listRemovedTables() {
+        return storedTables.stream()
+                .filter(table -> !previousTables.containsValue(table))
+                .toList();
+    }
+
+    /** Returns null if the office database does not have the table. May scan the table if its types or key change. */
+    @Nullable
+    public TableMapping mapTable(int tableIndex) throws SQLException {
+        Table table = schema.getTable(tableIndex);
+        Table previous = previousTables.get(table);
+        TableName name = dialect.getTableName(previous == null ? table : previous);
+        LocalTable local = catalog.findTable(name);
+        boolean isNameReused = previous == null
+                && storedTables.stream().anyMatch(other -> catalog.isSameTable(dialect.getTableName(other), name));
+        if (local == null || isNameReused) {
+            return null;
+        }
+        Table known = previous == null ? table : previous;
+        Map<Column, Column> previousColumns = matchElements(
+                known.columns(), table.columns(), sameCatalog && known.id() == table.id(), Column::id, Column::name);
+        List<ColumnMapping> columns = new ArrayList<>();
+        for (Column column : table.columns()) {
+            columns.add(mapColumn(local, previousColumns.get(column), column));
+        }
+        List<ColumnMapping> key = table.keyColumns().stream().map(columns::get).toList();
+        boolean keyChanged =
+                !key.stream().map(ColumnMapping::previous).toList().equals(known.getColumns(known.keyColumns()));
+        boolean reloaded = (keyChanged || key.stream().anyMatch(ColumnMapping::retyped)) && !isValidKey(local, key);
+        return new TableMapping(table, previous, local, columns, keyChanged, reloaded);
+    }
+
+    private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {
+        if (previous == null || local.findColumn(previous.name()).isEmpty()) {
+            return new ColumnMapping(column, null, NO_VALUE, false);
+        }
+        SchemaStatements statements = dialect.getSchemaStatements();
+        ValueCodec codec = dialect.getRowStatements().getCodec();
+        String localType = local.getColumn(previous.name()).type();
+        boolean retyped = statements.needsRetype(previous, column)
+                && (local.managed()
+                        || (codec.isExactType(previous, localType) && !codec.isExactType(column, localType)));
+        if (!retyped) {
+            return new ColumnMapping(column, previous, SqlText.quoteName(previous.name()), false);
+        }
+        boolean convertible = statements.canConvert(local.name(), previous, column);
+        return new ColumnMapping(
+                column, previous, convertible ? statements.formatConversion(previous.name(), column) : NO_VALUE, true);
+    }
+
+    private boolean isValidKey(LocalTable local, List<ColumnMapping> key) throws SQLException {
+        return key.stream().noneMatch(column -> column.expression().equals(NO_VALUE))
+                && !dialect.getSession()
+                        .hasRows("SELECT 1 FROM " + local.name().toSql() + " GROUP BY "
+                                + SqlText.joinEach(key, ", ", ColumnMapping::expression) + " HAVING count(*) > 1 OR "
+                                + SqlText.joinEach(key, " OR ", column -> column.expression() + " IS NULL"));
+    }
+
+    /** Maps each element of {@code current} to its predecessor: by id if {@code byId}, and the remaining ones by name. */
+    private static <T> Map<T, T> matchElements(
+            List<T> previous, List<T> current, boolean byId, Function<T, Object> idOf, Function<T, Object> nameOf) {
+        Map<T, T> matches = new HashMap<>();
+        Set<T> unmatched = new HashSet<>(previous);
+        for (Function<T, Object> identify : byId ? List.of(idOf, nameOf) : List.of(nameOf)) {
+            Map<Object, T> candidates = new HashMap<>();
+            unmatched.forEach(element -> candidates.put(identify.apply(element), element));
+            for (T element : current) {
+                T candidate = candidates.get(identify.apply(element));
+                if (candidate != null && !matches.containsKey(element) && unmatched.remove(candidate)) {
+                    matches.put(element, candidate);
+                }
+            }
+        }
+        return matches;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.slicerelay.office.apply.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalIndex;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the indexes and foreign keys that the office process creates equal to those of a schema.
+ *
+ * <p>The name of each is the office's prefix and a hash of its definition in table and column ids. An object with the
+ * prefix and any other name is therefore obsolete, a rename changes nothing, and local objects are never touched.
+ */
+final class SchemaObjects {
+    private static final String INDEX_PREFIX = SqlText.OWN_PREFIX + "index_";
+
+    private final Dialect dialect;
+    private final Schema schema;
+
+    private enum IndexKind {
+        UNIQUE,
+        PLAIN,
+        /** Finds the children of a row. Any index that starts with the columns serves. */
+        FOREIGN_KEY
+    }
+
+    private record Index(String name, List<String> columns, IndexKind kind) {}
+
+    SchemaObjects(Dialect dialect, Schema schema) {
+        this.dialect = dialect;
+        this.schema = schema;
+    }
+
+    /** Drops the objects of {@code tables} that the schema does not have. */
+    void dropObsoleteObjects(List<LocalTable> tables) throws SQLException {
+        Set<String> names = new HashSet<>();
+        schema.foreignKeys().forEach(key -> names.add(getForeignKeyName(schema, key)));
+        IntStream.range(0, schema.tables().size())
+                .forEach(table -> listIndexes(table).forEach(index -> names.add(index.name())));
+        SchemaStatements statements = dialect.getSchemaStatements();
+        for (LocalTable table : tables) {
+            for (String name : statements.readOwnForeignKeyNames(table.name())) {
+                if (!names.contains(name)) {
+                    statements.dropForeignKey(table.name(), name);
+                }
+            }
+        }
+        for (LocalTable table : tables) {
+            for (LocalIndex index : table.indexes()) {
+                if (index.name().startsWith(INDEX_PREFIX) && !names.contains(index.name())) {
+                    dialect.getSession().executeSql(index.formatDropStatement(table.name()));
+                }
+            }
+        }
+    }
+
+    /** Returns the statements that create the indexes that {@code local} lacks. */
+    List<String> listMissingIndexes(int table, LocalTable local) {
+        List<String> statements = new ArrayList<>();
+        LocalTable planned = local.copyTable();
+        for (Index index : listIndexes(table)) {
+            boolean unique = index.kind() == IndexKind.UNIQUE;
+            boolean exists = switch (index.kind()) {
+                case UNIQUE -> planned.hasUniqueIndex(index.columns());
+                case PLAIN ->
+                    planned.indexes().stream()
+                            .anyMatch(other -> other.name().equals(index.name())
+                                    || (!other.partial() && other.columns().equals(index.columns())));
+                case FOREIGN_KEY -> planned.hasIndexPrefix(index.columns());
+            };
+            if (!exists) {
+                planned.indexes().add(new LocalIndex(index.name(), index.columns(), unique, false, false));
+                statements.add(planned.indexes().getLast().formatCreateStatement(local.name()));
+            }
+        }
+        return statements;
+    }
+
+    /** Returns the definitions of the foreign keys that {@code table} lacks and can have. */
+    List<String> listMissingForeignKeys(int table, LocalCatalog catalog) throws SQLException {
+        Table child = schema.getTable(table);
+        List<String> names =
+                new ArrayList<>(dialect.getSchemaStatements().readOwnForeignKeyNames(dialect.getTableName(child)));
+        List<String> definitions = new ArrayList<>();
+        for (ForeignKey key : schema.foreignKeys()) {
+            if (key.childTable() != table) {
+                continue;
+            }
+            String name = getForeignKeyName(schema, key);
+            TableName parent = dialect.getTableName(schema.getTable(key.parentTable()));
+            List<String> parentColumns =
+                    SqlText.getColumnNames(schema.getTable(key.parentTable()), key.parentColumns());
+            if (!names.contains(name)
+                    && isDeclarable(key)
+                    && catalog.getTable(parent).hasUniqueIndex(parentColumns)) {
+                names.add(name);
+                definitions.add("CONSTRAINT " + SqlText.quoteName(name) + " FOREIGN KEY ("
+                        + SqlText.quoteNames(SqlText.getColumnNames(child, key.childColumns())) + ") REFERENCES "
+                        + parent.toSql() + " (" + SqlText.quoteNames(parentColumns)
+                        + ") DEFERRABLE INITIALLY DEFERRED");
+            }
+        }
+        return definitions;
+    }
+
+    boolean isDeclarable(ForeignKey key) {
+        List<Column> childColumns = schema.getTable(key.childTable()).getColumns(key.childColumns());
+        List<Column> parentColumns = schema.getTable(key.parentTable()).getColumns(key.parentColumns());
+        return IntStream.range(0, childColumns.size())
+                .allMatch(index -> dialect.getSchemaStatements()
+                        .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index)));
+    }
+
+    /** The name also covers the types and the parent's key, because a change of either needs the foreign key dropped. */
+    static String getForeignKeyName(Schema schema, ForeignKey key) {
+        Table child = schema.getTable(key.childTable());
+        Table parent = schema.getTable(key.parentTable());
+        Function<Column, String> identify = column -> column.id() + " " + column.sqlType();
+        return formatName(
+                SqlText.OWN_PREFIX + "reference_",
+                List.of(
+                        schema.catalogId(),
+                        child.id(),
+                        parent.id(),
+                        SqlText.joinEach(child.getColumns(key.childColumns()), ";", identify),
+                        SqlText.joinEach(parent.getColumns(key.parentColumns()), ";", identify),
+                        SqlText.joinEach(parent.getColumns(parent.keyColumns()), ";", identify)));
+    }
+
+    private List<Index> listIndexes(int tableIndex) {
+        Table table = schema.getTable(tableIndex);
+        List<Index> indexes = new ArrayList<>();
+        indexes.add(defineIndex(table, table.keyColumns(), IndexKind.UNIQUE));
+        table.uniqueKeys().forEach(columns -> indexes.add(defineIndex(table, columns, IndexKind.UNIQUE)));
+        table.indexes().forEach(columns -> indexes.add(defineIndex(table, columns, IndexKind.PLAIN)));
+        schema.foreignKeys().stream()
+                .filter(key -> key.childTable() == tableIndex)
+                .forEach(key -> indexes.add(defineIndex(table, key.childColumns(), IndexKind.FOREIGN_KEY)));
+        return indexes;
+    }
+
+    private Index defineIndex(Table table, List<Integer> columns, IndexKind kind) {
+        List<Integer> ids = table.getColumns(columns).stream().map(Column::id).toList();
+        String name = formatName(INDEX_PREFIX, List.of(schema.catalogId(), table.id(), ids, kind == IndexKind.UNIQUE));
+        return new Index(name, SqlText.getColumnNames(table, columns), kind);
+    }
+
+    private static String formatName(String prefix, List<Object> definition) {
+        return prefix
+                + HexFormat.of()
+                        .toHexDigits(Hashing.hashBytes(definition.toString().getBytes(UTF_8)));
+    }
+}

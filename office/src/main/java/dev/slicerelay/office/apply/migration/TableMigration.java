@@ -1,0 +1,160 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Changes the columns and key of one table, which already has its new name, and keeps all local data. */
+final class TableMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(TableMigration.class);
+
+    private final Dialect dialect;
+    private final SqlSession session;
+    private final SchemaStatements statements;
+    private final TableMapping mapping;
+    private final Table previous;
+    private final LocalTable local;
+    private final TableName name;
+
+    TableMigration(Dialect dialect, TableMapping mapping, Table previous) {
+        this.dialect = dialect;
+        this.mapping = mapping;
+        this.previous = previous;
+        session = dialect.getSession();
+        statements = dialect.getSchemaStatements();
+        local = mapping.local();
+        name = dialect.getTableName(mapping.table());
+    }
+
+    void migrateTable() throws SQLException {
+        if (mapping.reloaded()) {
+            requireNoLocalData();
+            session.executeSql("DELETE FROM " + name.toSql());
+        }
+        boolean replacesKey = mapping.keyChanged()
+                && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
+        if (replacesKey) {
+            statements.dropPrimaryKey(name);
+            for (String column : local.getPrimaryKey()) {
+                allowNulls(column, column);
+            }
+        }
+        for (Column column : previous.columns()) {
+            if (local.findColumn(column.name()).isPresent()
+                    && mapping.columns().stream().noneMatch(kept -> column.equals(kept.previous()))) {
+                removeColumn(column.name());
+            }
+        }
+        renameColumns();
+        for (ColumnMapping column : mapping.columns()) {
+            migrateColumn(column);
+        }
+        if (replacesKey) {
+            statements.addPrimaryKey(mapping.table());
+        }
+    }
+
+    private void removeColumn(String column) throws SQLException {
+        SQLException error = dialect.runInSavepoint(() -> statements.dropColumn(name, column));
+        if (error != null) {
+            LOG.warn(
+                    "Column {} of table {} is no longer replicated, and is set to NULL because it cannot be dropped: {}",
+                    column,
+                    name,
+                    dialect.describeError(error));
+            allowNulls(column, column);
+            session.executeSql("UPDATE " + name.toSql() + " SET " + SqlText.quoteName(column) + " = NULL");
+        }
+    }
+
+    /** Renames through temporary names, since columns may have swapped theirs. */
+    private void renameColumns() throws SQLException {
+        List<String> newNames = new ArrayList<>();
+        for (ColumnMapping column : mapping.columns()) {
+            if (column.previous() != null
+                    && !column.previous().name().equals(column.column().name())) {
+                statements.renameColumn(name, column.previous().name(), SqlText.OWN_PREFIX + newNames.size());
+                newNames.add(column.column().name());
+            }
+        }
+        for (int index = 0; index < newNames.size(); index++) {
+            statements.renameColumn(name, SqlText.OWN_PREFIX + index, newNames.get(index));
+        }
+    }
+
+    private void migrateColumn(ColumnMapping columnMapping) throws SQLException {
+        Column column = columnMapping.column();
+        Column previousColumn = columnMapping.previous();
+        if (previousColumn == null) {
+            if (local.findIndex(listLocalColumns(), column.name()) < 0) {
+                statements.addColumn(name, column);
+            } else if (hasValues(column.name())) {
+                throw new OfficeDatabaseException("the source has added column " + column.name() + " to table " + name
+                        + ", which would overwrite the local column of that name; rename or drop the local column");
+            }
+            return;
+        }
+        boolean isCleared = columnMapping.expression().equals(SchemaMapping.NO_VALUE) && !mapping.reloaded();
+        if (isCleared || (previousColumn.notNull() && !column.notNull())) {
+            allowNulls(previousColumn.name(), column.name());
+        }
+        if (columnMapping.retyped()) {
+            statements.retypeColumn(
+                    name,
+                    column,
+                    isCleared ? SchemaMapping.NO_VALUE : statements.formatConversion(column.name(), column));
+        }
+    }
+
+    private void allowNulls(String previousName, String currentName) throws SQLException {
+        if (local.getColumn(previousName).notNull()) {
+            statements.dropNotNull(name, currentName);
+        }
+    }
+
+    private void requireNoLocalData() throws SQLException {
+        String problem =
+                "the key of table " + name + " has changed at the source, so all its rows must be replaced, but ";
+        for (String column : listLocalColumns()) {
+            if (hasValues(column)) {
+                throw new OfficeDatabaseException(
+                        problem + "its local column " + column + " has values; save them and drop the column");
+            }
+        }
+        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
+            if (session.hasRows("SELECT 1 FROM " + key.child().toSql() + " c JOIN " + name.toSql() + " p ON "
+                    + key.formatJoin("c"))) {
+                throw new OfficeDatabaseException(
+                        problem + "rows of table " + key.child() + " reference them; drop that foreign key");
+            }
+        }
+    }
+
+    private List<String> listLocalColumns() {
+        List<String> replicated = previous.columns().stream().map(Column::name).toList();
+        return local.columns().stream()
+                .filter(column -> !column.generated() && local.findIndex(replicated, column.name()) < 0)
+                .map(LocalColumn::name)
+                .toList();
+    }
+
+    private boolean hasValues(String column) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(column) + " IS NOT NULL");
+    }
+}

@@ -1,0 +1,13 @@
+/**
+ * Applies deliveries to an office's database. The subpackages import one way:
+ *
+ * <ol>
+ *   <li>{@code sql}: a JDBC session and SQL text.
+ *   <li>{@code catalog}: the local tables and foreign keys, bound to the replicated schema.
+ *   <li>{@code dialect}: what differs between databases, implemented in {@code sqlite} and {@code postgres}.
+ *   <li>{@code migration}: makes the local tables match a schema.
+ *   <li>{@code rows}: writes changes, and parks, holds or retains those that cannot be written.
+ *   <li>{@code jdbc}: transactions, reconnection and inspections.
+ * </ol>
+ */
+package dev.slicerelay.office.apply;

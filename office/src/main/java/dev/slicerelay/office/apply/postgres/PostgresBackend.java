@@ -1,0 +1,68 @@
+package dev.slicerelay.office.apply.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.Backend;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+import java.util.Set;
+
+/** A PostgreSQL database. The writer's session holds an advisory lock, which keeps out a second office process. */
+public final class PostgresBackend implements Backend {
+    private static final long LOCK_KEY = Hashing.hashBytes("slicerelay office".getBytes(UTF_8));
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
+
+    private final Surrogates surrogates = new Surrogates();
+    private final PostgresUrl url;
+
+    public PostgresBackend(PostgresUrl url) {
+        this.url = url;
+    }
+
+    @Override
+    public Dialect openWriter() throws SQLException {
+        try {
+            return openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
+                    + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
+        } catch (SQLException e) {
+            if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+                throw new ConfigurationException("another office process is using the database " + url, e);
+            }
+            if (CONFIGURATION_ERRORS.contains(String.valueOf(e.getSQLState()))) {
+                throw new ConfigurationException("cannot open office database " + url + ": " + e.getMessage(), e);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public Dialect openReader() throws SQLException {
+        return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    }
+
+    private Dialect openConnection(String setupSql) throws SQLException {
+        Properties properties = url.properties();
+        properties.putIfAbsent("ApplicationName", "slicerelay office");
+        // With binary transfer, getString returns the driver's text form instead of the server's.
+        properties.setProperty("binaryTransfer", "false");
+        properties.setProperty("tcpKeepAlive", "true");
+        SqlSession session = new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));
+        try {
+            session.executeScript("postgres/session");
+            session.executeSql(setupSql);
+            session.getConnection().setAutoCommit(false);
+            return new PostgresDialect(session, surrogates);
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Transactions and errors of a PostgreSQL office database. */
+final class PostgresDialect implements Dialect {
+    /** Connection, transaction state, rollback, resources, object state, operator, system and internal errors. */
+    private static final Set<String> TRANSIENT_CLASSES = Set.of("08", "25", "40", "53", "55", "57", "58", "XX");
+    /** Foreign key, restrict, unique and exclusion violations. */
+    private static final Set<String> CONFLICT_STATES = Set.of("23503", "23001", "23505", "23P01");
+
+    private static final String CATALOG_VERSION_QUERY = SqlText.loadResource("postgres/catalog-version");
+
+    private final SqlSession session;
+    private final RowStatements rowStatements;
+
+    PostgresDialect(SqlSession session, Surrogates surrogates) {
+        this.session = session;
+        rowStatements = new PostgresRowStatements(this, new PostgresValueCodec(surrogates));
+    }
+
+    @Override
+    public SqlSession getSession() {
+        return session;
+    }
+
+    @Override
+    public RowStatements getRowStatements() {
+        return rowStatements;
+    }
+
+    @Override
+    public SchemaStatements getSchemaStatements() {
+        return new PostgresSchemaStatements(this);
+    }
+
+    @Override
+    public TableName getTableName(Table table) {
+        return new TableName(table.namespace(), table.name());
+    }
+
+    @Override
+    public boolean hasStateTable() throws SQLException {
+        return session.hasRows("SELECT 1 WHERE to_regclass('_slicerelay_state') IS NOT NULL");
+    }
+
+    @Override
+    public LocalCatalog readCatalog() throws SQLException {
+        return new LocalCatalog(session, "postgres", Comparator.naturalOrder());
+    }
+
+    @Override
+    public long readCatalogVersion() throws SQLException {
+        return session.queryLong(CATALOG_VERSION_QUERY);
+    }
+
+    @Override
+    public boolean hasConcurrentWriters() {
+        return true;
+    }
+
+    @Override
+    public boolean pollExternalWrites() throws SQLException {
+        return session.getConnection().unwrap(PGConnection.class).getNotifications().length > 0;
+    }
+
+    @Override
+    public boolean canMaskViolations() {
+        return false;
+    }
+
+    @Override
+    public boolean hasUndetectedOrphan(LocalForeignKey key) {
+        return false;
+    }
+
+    @Override
+    public boolean allowsBulkMode() {
+        return false;
+    }
+
+    @Override
+    public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
+        session.executeUpdate("SET CONSTRAINTS ALL DEFERRED");
+    }
+
+    @Override
+    public void deferForeignKeys() {
+        // beginTransaction has deferred them.
+    }
+
+    @Override
+    public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
+        for (LocalForeignKey key : schema.getReplicatedKeys()) {
+            if (key.deferrable()) {
+                session.executeSql(
+                        "SET CONSTRAINTS " + new TableName(key.child().namespace(), key.name()).toSql() + " DEFERRED");
+            }
+        }
+        return () -> {};
+    }
+
+    @Override
+    public void commitTransaction() throws SQLException {
+        session.getConnection().commit();
+    }
+
+    @Override
+    public void rollbackTransaction() throws SQLException {
+        session.getConnection().rollback();
+    }
+
+    @Override
+    public long markRowChanges() {
+        return 0;
+    }
+
+    @Override
+    public boolean isUnchangedSince(long mark) {
+        return false;
+    }
+
+    /** Each attempt costs round trips. With two parts, a batch in which every row fails would cost twice as much. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return Math.ceilDiv(batchSize, 16);
+    }
+
+    @Override
+    public ErrorClass classifyDriverError(SQLException error) {
+        ServerErrorMessage message = getServerMessage(error);
+        if (message == null) {
+            return ErrorClass.TRANSIENT;
+        }
+        String state = String.valueOf(message.getSQLState());
+        if ("exec_stmt_raise".equals(message.getRoutine())) {
+            return ErrorClass.REFUSAL;
+        }
+        if (TRANSIENT_CLASSES.contains(state.substring(0, 2))) {
+            return ErrorClass.TRANSIENT;
+        }
+        if (state.startsWith("42") && message.getWhere() == null) {
+            return ErrorClass.STATEMENT;
+        }
+        return CONFLICT_STATES.contains(state) ? ErrorClass.CONFLICT : ErrorClass.REFUSAL;
+    }
+
+    @Override
+    public String describeError(SQLException error) {
+        ServerErrorMessage message = getServerMessage(error);
+        return String.valueOf(message == null ? error.getMessage() : message.getMessage());
+    }
+
+    private static @Nullable ServerErrorMessage getServerMessage(SQLException error) {
+        return error instanceof PSQLException postgresError ? postgresError.getServerErrorMessage() : null;
+    }
+
+    @Override
+    public void close() throws SQLException {
+        session.close();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** PostgreSQL's row statements: COPY for inserts, and one statement over unnested text arrays for everything else. */
+final class PostgresRowStatements implements RowStatements {
+    private final Dialect dialect;
+    private final ValueCodec codec;
+
+    PostgresRowStatements(Dialect dialect, ValueCodec codec) {
+        this.dialect = dialect;
+        this.codec = codec;
+    }
+
+    @Override
+    public ValueCodec getCodec() {
+        return codec;
+    }
+
+    @Override
+    public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
+        List<Lookup.Match> values = table.matchColumns(table.getWritableColumns());
+        String sql =
+                "INSERT INTO " + table.getSqlName() + " (" + SqlText.joinEach(values, ", ", Lookup.Match::expression)
+                        + ") OVERRIDING SYSTEM VALUE SELECT "
+                        + SqlText.joinRange(values.size(), ", ", index -> formatValue(values, index))
+                        + " FROM " + formatArrays(values);
+        return bindArrays(sql, values, rows).executeUpdate();
+    }
+
+    @Override
+    public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        int[] count = new int[1];
+        SQLException error = dialect.runInSavepoint(() -> count[0] = copyRows(table, rows));
+        return error == null ? count[0] : 0;
+    }
+
+    private int copyRows(BoundTable table, RowBatch rows) throws SQLException {
+        CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
+        ByteWriter text = new ByteWriter();
+        for (int index = 0; index < rows.size(); index++) {
+            format.writeLine(rows.getRow(index), text);
+        }
+        CopyIn copy = dialect.getSession()
+                .getConnection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table.getSqlName() + " ("
+                        + SqlText.joinEach(table.getWritableColumns(), ", ", table::getSqlColumn) + ") FROM STDIN");
+        copy.writeToCopy(text.getArray(), 0, text.size());
+        return (int) copy.endCopy();
+    }
+
+    @Override
+    public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
+        List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
+        values.addAll(table.matchColumns(table.getTable().keyColumns()));
+        String sql = "UPDATE " + table.getSqlName() + " SET " + formatEqualities(values, 0, columns.size(), ", ")
+                + " FROM " + formatArrays(values) + " WHERE "
+                + formatEqualities(values, columns.size(), values.size(), " AND ");
+        return bindArrays(sql, values, rows).executeUpdate();
+    }
+
+    @Override
+    public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
+        List<Lookup.Match> values = table.getRowLookup().matches();
+        String sql = "DELETE FROM " + table.getSqlName() + " USING " + formatArrays(values) + " WHERE "
+                + formatEqualities(values, 0, values.size(), " AND ");
+        return bindArrays(sql, values, keys).executeUpdate();
+    }
+
+    @Override
+    public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
+        if (rows.size() == 0) {
+            return;
+        }
+        List<Lookup.Match> values = lookup.matches();
+        String sql = "SELECT found.*, _slicerelay_position FROM " + formatArrays(values) + ", LATERAL (SELECT "
+                + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
+                + formatEqualities(values, 0, values.size(), " AND ")
+                + " LIMIT 1" + (lookup.locking() ? " FOR UPDATE" : "") + ") found";
+        try (ResultSet result = bindArrays(sql, values, rows).executeQuery()) {
+            while (result.next()) {
+                consumer.accept(result.getInt("_slicerelay_position") - 1, result);
+            }
+        }
+    }
+
+    private PreparedStatement bindArrays(String sql, List<Lookup.Match> values, RowBatch rows) throws SQLException {
+        @Nullable String[][] arrays = new String[values.size()][rows.size()];
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            Row row = rows.getRow(rowIndex);
+            for (int index = 0; index < arrays.length; index++) {
+                arrays[index][rowIndex] = (String) codec.encodeMatch(values.get(index), row);
+            }
+        }
+        PreparedStatement statement = dialect.getSession().prepareStatement(sql);
+        for (int index = 0; index < arrays.length; index++) {
+            statement.setObject(index + 1, arrays[index]);
+        }
+        return statement;
+    }
+
+    private static String formatArrays(List<Lookup.Match> values) {
+        return "unnest(" + SqlText.joinEach(values, ", ", value -> "?::text[]")
+                + ") WITH ORDINALITY _slicerelay_input ("
+                + SqlText.joinRange(values.size(), ", ", index -> SqlText.OWN_PREFIX + index)
+                + ", _slicerelay_position)";
+    }
+
+    private static String formatEqualities(List<Lookup.Match> values, int start, int end, String delimiter) {
+        return SqlText.joinRange(
+                end - start,
+                delimiter,
+                index -> values.get(start + index).expression() + " = " + formatValue(values, start + index));
+    }
+
+    /** An integer that is too large for a column must compare as unequal to it, not fail in the cast. */
+    private static String formatValue(List<Lookup.Match> values, int index) {
+        String type = values.get(index).castType();
+        if (type.equals("smallint") || type.equals("integer") || type.equals("bigint")) {
+            type = values.get(index).valueColumn().kind() == ValueKind.INTEGER ? "bigint" : "numeric";
+        }
+        return SqlText.OWN_PREFIX + index + "::" + type;
+    }
+}

@@ -1,0 +1,134 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.List;
+
+/** PostgreSQL's DDL. */
+final class PostgresSchemaStatements extends SchemaStatements {
+    PostgresSchemaStatements(Dialect dialect) {
+        super(dialect);
+    }
+
+    @Override
+    public String getColumnType(Column column) {
+        return column.sqlType();
+    }
+
+    @Override
+    public void createTable(Table table) throws SQLException {
+        createNamespace(table.namespace());
+        session.executeSql(formatCreateTable(table));
+    }
+
+    /** CREATE SCHEMA IF NOT EXISTS needs a privilege on the database even when the schema exists. */
+    private void createNamespace(String namespace) throws SQLException {
+        if (!session.hasRows("SELECT 1 FROM pg_namespace WHERE nspname = ?", namespace)) {
+            session.executeSql("CREATE SCHEMA " + SqlText.quoteName(namespace));
+        }
+    }
+
+    @Override
+    public void renameTable(TableName from, TableName to) throws SQLException {
+        if (!from.namespace().equals(to.namespace())) {
+            createNamespace(to.namespace());
+            alterTable(from, "SET SCHEMA " + SqlText.quoteName(to.namespace()));
+        }
+        alterTable(new TableName(to.namespace(), from.name()), "RENAME TO " + SqlText.quoteName(to.name()));
+    }
+
+    @Override
+    public boolean needsRetype(Column from, Column to) {
+        return !from.sqlType().equals(to.sqlType());
+    }
+
+    @Override
+    public boolean canConvert(TableName table, Column from, Column to) throws SQLException {
+        String probe = "SELECT count(" + formatConversion(from.name(), to) + ") FROM " + table.toSql();
+        return dialect.runInSavepoint(() -> session.executeSql(probe)) == null;
+    }
+
+    @Override
+    public String formatConversion(String columnName, Column to) {
+        return "CAST(" + SqlText.quoteName(columnName) + "::text AS " + to.sqlType() + ")";
+    }
+
+    @Override
+    public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
+        alterTable(
+                table,
+                "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
+                        + expression);
+    }
+
+    @Override
+    public void dropPrimaryKey(TableName table) throws SQLException {
+        for (String name : readConstraintNames(table, "p")) {
+            alterTable(table, "DROP CONSTRAINT " + SqlText.quoteName(name));
+        }
+    }
+
+    @Override
+    public void addPrimaryKey(Table table) throws SQLException {
+        alterTable(dialect.getTableName(table), "ADD " + formatPrimaryKey(table));
+    }
+
+    @Override
+    public boolean canDeclareForeignKey(Column child, Column parent) {
+        return true;
+    }
+
+    @Override
+    public List<String> readOwnForeignKeyNames(TableName table) throws SQLException {
+        return readConstraintNames(table, "f").stream()
+                .filter(name -> name.startsWith(SqlText.OWN_PREFIX))
+                .toList();
+    }
+
+    private List<String> readConstraintNames(TableName table, String type) throws SQLException {
+        return session.queryList(
+                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype::text = ?",
+                result -> result.getString(1),
+                table.toSql(),
+                type);
+    }
+
+    @Override
+    public void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
+        session.executeSql("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
+        for (NewForeignKeys keys : additions) {
+            alterTable(
+                    keys.table(),
+                    SqlText.joinEach(
+                            keys.definitions(),
+                            ", ",
+                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID")));
+        }
+    }
+
+    @Override
+    public void dropForeignKey(TableName table, String name) throws SQLException {
+        alterTable(table, "DROP CONSTRAINT " + SqlText.quoteName(name));
+    }
+
+    @Override
+    public void watchWrites(TableName table) throws SQLException {
+        if (!session.hasRows(
+                "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = '_slicerelay_notify'",
+                table.toSql())) {
+            session.executeScript("postgres/notify-function");
+            session.executeSql(SqlText.loadResource("postgres/notify-trigger").replace("%s", table.toSql()));
+            alterTable(table, "ENABLE ALWAYS TRIGGER _slicerelay_notify");
+        }
+    }
+
+    @Override
+    public void finishWrites() throws SQLException {
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
+    }
+}

@@ -1,0 +1,24 @@
+package dev.slicerelay.office.apply.rows;
+
+import org.jspecify.annotations.Nullable;
+
+/** How a transaction applies rows. When the database rejects it, it is rolled back and repeated in the fallback mode. */
+public enum ApplyMode {
+    /** As {@link #DIRECT}, and a {@link BulkLoad} rebuilds indexes and validates foreign keys for whole tables. */
+    BULK,
+    /** Bulk statements with no savepoints, wherever the database's own foreign keys are a sufficient check. */
+    DIRECT,
+    /** References are checked before each write, and savepoints isolate refused rows. */
+    CHECKED,
+    /** As {@link #CHECKED}, and local constraints that would fail the whole transaction fail one statement instead. */
+    IMMEDIATE;
+
+    @Nullable
+    public ApplyMode getFallback() {
+        return switch (this) {
+            case BULK, DIRECT -> CHECKED;
+            case CHECKED -> IMMEDIATE;
+            case IMMEDIATE -> null;
+        };
+    }
+}

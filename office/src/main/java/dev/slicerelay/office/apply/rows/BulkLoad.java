@@ -1,0 +1,130 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The index and foreign key work of a transaction in {@link ApplyMode#BULK}.
+ *
+ * <p>Rows arrive in the order of one index at best. Maintaining another index or finding a parent then costs a random
+ * page per row, which a small cache cannot hold. Rebuilding the index by sorting, and then merging it with the parent's
+ * key, reads and writes each page once. See journal/office-speed.md.
+ */
+public final class BulkLoad {
+    private static final int MIN_DELIVERY_ROW_COUNT = 10_000;
+    private static final int MIN_RUN_ROW_COUNT = 2_000;
+    /** A merge validates this many rows in the time that the database needs to check the references of one. */
+    private static final int MERGED_ROWS_PER_CHECK = 50;
+    /** A rebuild pays off at a tenth of the table. The length of a run is unknown, so one that has reached a quarter of that is assumed to continue. */
+    private static final int TABLE_ROWS_PER_RUN_ROW = 40;
+    /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
+    private static final int NEGLIGIBLE_ROW_RATIO = 4;
+
+    private final Dialect dialect;
+    private final BoundSchema schema;
+    private final boolean validatesAnyTable;
+    private final Set<String> indexStatements = new LinkedHashSet<>();
+    private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
+
+    // A run is a sequence of chunks with the same table and operation.
+    private int runTable = -1;
+    private Operation runOperation = Operation.INSERT;
+    private long runRowCount;
+    /** The length at which the run drops its table's indexes, or 0 if that has not been computed. */
+    private long dropRowCount;
+
+    BulkLoad(Dialect dialect, BoundSchema schema, long deliveryRowCount, long storedRowCount) throws SQLException {
+        this.dialect = dialect;
+        this.schema = schema;
+        if (!dialect.allowsBulkMode()) {
+            throw new RejectedWriteException("a trigger was created just before the transaction");
+        }
+        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount;
+    }
+
+    public static boolean isWorthwhile(long deliveryRowCount, long storedRowCount) {
+        return deliveryRowCount >= Math.max(MIN_DELIVERY_ROW_COUNT, storedRowCount / MERGED_ROWS_PER_CHECK);
+    }
+
+    /** Prepares for writing {@code chunk} with no checks. Returns false if checking its rows costs less. */
+    boolean prepareChunk(BoundTable table, Message.Chunk chunk) throws SQLException {
+        if (chunk.table() != runTable || chunk.operation() != runOperation) {
+            runTable = chunk.table();
+            runOperation = chunk.operation();
+            runRowCount = 0;
+            dropRowCount = 0;
+        }
+        runRowCount += chunk.rowCount();
+        List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, runOperation, chunk.changedColumns());
+        if (runRowCount >= MIN_RUN_ROW_COUNT || validatesAnyTable) {
+            unvalidatedKeys.addAll(keys);
+        }
+        if (runRowCount >= MIN_RUN_ROW_COUNT && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
+            dropIndexesIfDue(table);
+        }
+        return unvalidatedKeys.containsAll(keys);
+    }
+
+    boolean hasSecondaryIndexes(BoundTable table) {
+        LocalTable local = table.getLocal();
+        return local.indexes().stream()
+                        .filter(index -> !indexStatements.contains(index.formatCreateStatement(local.name())))
+                        .count()
+                > 1;
+    }
+
+    void restoreIndexes() throws SQLException {
+        for (String sql : indexStatements) {
+            dialect.getSession().executeSql(sql);
+        }
+        indexStatements.clear();
+    }
+
+    /** Restores the indexes, and fails if a foreign key that the writes can have violated has any orphan. */
+    void finishLoad() throws SQLException {
+        restoreIndexes();
+        for (BoundTable table : schema.getTables()) {
+            if (schema.getTablesWithUncheckedKeys().contains(table.getLocal().name())) {
+                unvalidatedKeys.addAll(schema.listViolableKeys(table, Operation.INSERT, null));
+            }
+        }
+        for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
+            if (dialect.hasUndetectedOrphan(key)) {
+                throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + key.child());
+            }
+        }
+    }
+
+    private void dropIndexesIfDue(BoundTable table) throws SQLException {
+        if (dropRowCount == 0) {
+            dropRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName())
+                    / TABLE_ROWS_PER_RUN_ROW;
+        }
+        if (runRowCount >= dropRowCount) {
+            dropRowCount = Long.MAX_VALUE;
+            dropIndexes(table.getLocal());
+        }
+    }
+
+    /** Drops the indexes that the office process has created and that enforce nothing. */
+    private void dropIndexes(LocalTable table) throws SQLException {
+        for (LocalTable.LocalIndex index : table.indexes()) {
+            if (!index.unique()
+                    && index.name().startsWith(SqlText.OWN_PREFIX)
+                    && indexStatements.add(index.formatCreateStatement(table.name()))) {
+                dialect.getSession().executeSql(index.formatDropStatement(table.name()));
+            }
+        }
+    }
+}

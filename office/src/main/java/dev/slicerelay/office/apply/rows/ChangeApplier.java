@@ -1,0 +1,262 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.catalog.Labels;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the row changes of one transaction, each by the cheapest of three paths that is correct for it.
+ *
+ * <ol>
+ *   <li>A chunk is written in bulk if no exception or local definition can affect it.
+ *   <li>Otherwise each row is checked and then written, so that no single write leaves an orphan.
+ *   <li>A row that fails there, but might succeed together with others, is queued for a {@link GroupResolver}.
+ * </ol>
+ *
+ * <p>Parents precede children, so the outcome of a parent is known when its children arrive. That does not hold inside a
+ * foreign key cycle, whose checked inserts and updates are therefore resolved as a group after its last chunk.
+ */
+public final class ChangeApplier {
+    private static final Blockage UNTRIED = new Blockage(ExceptionEntry.State.HELD, "", "", false);
+
+    private final Dialect dialect;
+    private final BoundSchema schema;
+    private final PendingChanges pending;
+    private final ApplyMode mode;
+    private final ChangeWriter writer;
+    private final ReferenceChecker checker;
+    private final SqlSession.SqlAction indexNewTables;
+    private @Nullable BulkLoad bulkLoad;
+    /** The cycle whose inserts and updates are arriving, or -1. */
+    private int openCycle = -1;
+
+    private boolean cycleHasDirectWrites;
+    private boolean cycleHasQueuedChanges;
+
+    /** {@code indexNewTables} creates the indexes that a migration has postponed. */
+    public ChangeApplier(
+            Dialect dialect,
+            BoundSchema schema,
+            PendingChanges pending,
+            ApplyMode mode,
+            SqlSession.SqlAction indexNewTables)
+            throws SQLException {
+        this.dialect = dialect;
+        this.schema = schema;
+        this.pending = pending;
+        this.mode = mode;
+        this.indexNewTables = indexNewTables;
+        writer = new ChangeWriter(
+                dialect, mode == ApplyMode.IMMEDIATE ? dialect.makeLocalConstraintsImmediate(schema) : () -> {});
+        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+    }
+
+    public ChangeWriter getWriter() {
+        return writer;
+    }
+
+    /** Applies a delivery to an office that has {@code storedRowCount} rows. */
+    public void applyChunks(Iterable<Message.Chunk> chunks, long expectedRowCount, long storedRowCount)
+            throws SQLException {
+        if (mode == ApplyMode.BULK) {
+            bulkLoad = new BulkLoad(dialect, schema, expectedRowCount, storedRowCount);
+        }
+        for (Message.Chunk chunk : chunks) {
+            applyChunk(chunk);
+        }
+    }
+
+    private void applyChunk(Message.Chunk chunk) throws SQLException {
+        if (chunk.rowCount() == 0) {
+            return;
+        }
+        RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
+        BoundTable table = schema.getTable(chunk.table());
+        boolean isDelete = chunk.operation() == Operation.DELETE;
+        enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
+        if (table.allowsDirect(chunk.operation())
+                && !isNearPendingChanges(table, isDelete, rows)
+                && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk))) {
+            cycleHasDirectWrites = true;
+            if (writer.writeChunk(
+                    table,
+                    chunk,
+                    rows,
+                    bulkLoad == null ? table.hasSecondaryIndexes() : bulkLoad.hasSecondaryIndexes(table))) {
+                return;
+            }
+        }
+        List<Change> changes = new ArrayList<>(rows.size());
+        for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.getRow(index);
+            Change change = isDelete
+                    ? new Change(chunk.table(), RowWriter.encodeRow(row), null)
+                    : new Change(chunk.table(), RowWriter.encodeKey(table.getTable(), row), RowWriter.encodeRow(row));
+            supersedePendingChange(table, change);
+            changes.add(change);
+        }
+        applyChanges(table, changes);
+    }
+
+    /** Tries definitely blocked changes again. */
+    public void retryChanges(List<Change> changes) throws SQLException {
+        for (Change change : changes) {
+            change.savedBlockage = change.blockage;
+            change.blockage = null;
+        }
+        List<Integer> tables =
+                changes.stream().map(change -> change.table).distinct().sorted().toList();
+        for (int table : tables) {
+            enterCycle(schema.getCycle(table));
+            applyChanges(
+                    schema.getTable(table),
+                    Change.selectMatching(changes, change -> change.table == table && !change.isDelete()));
+        }
+        enterCycle(-1);
+        for (int table : tables.reversed()) {
+            applyChanges(
+                    schema.getTable(table),
+                    Change.selectMatching(changes, change -> change.table == table && change.isDelete()));
+        }
+    }
+
+    /** Resolves everything that is queued. Afterwards each pending change is blocked. */
+    public void finishChanges() throws SQLException {
+        enterCycle(-1);
+        if (pending.isInTransaction()) {
+            createPostponedIndexes();
+            pending.queueAllDependents();
+            new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
+        }
+        if (bulkLoad != null) {
+            bulkLoad.finishLoad();
+        }
+    }
+
+    /** Must precede each lookup of children. */
+    private void createPostponedIndexes() throws SQLException {
+        indexNewTables.run();
+        if (bulkLoad != null) {
+            bulkLoad.restoreIndexes();
+        }
+    }
+
+    /** Deletes and cycles are judged by table, since they also depend on references that only the stored rows have. */
+    private boolean isNearPendingChanges(BoundTable table, boolean isDelete, RowBatch rows) {
+        return isNearPendingTables(table)
+                && (isDelete
+                        || openCycle >= 0
+                        || IntStream.range(0, rows.size())
+                                .anyMatch(index -> isNearPendingRows(table, rows.getRow(index))));
+    }
+
+    private boolean isNearPendingRows(BoundTable table, Row row) {
+        for (ParentLink link : table.getParentLinks()) {
+            byte[] value = link.reference() == null ? null : link.reference().encodeChild(row);
+            if (value != null && pending.mayProvideValue(value)) {
+                return true;
+            }
+        }
+        return pending.mayInvolveRow(Labels.formatLabel(table.getTable(), RowWriter.encodeKey(table.getTable(), row)));
+    }
+
+    private boolean isNearPendingTables(BoundTable table) {
+        for (ParentLink link : table.getParentLinks()) {
+            if (link.reference() != null
+                    && pending.mayHaveUpserts(link.reference().getForeignKey().parentTable())) {
+                return true;
+            }
+        }
+        return pending.mayHaveChanges(table.getIndex()) || hasPendingChildren(table);
+    }
+
+    private boolean hasPendingChildren(BoundTable table) {
+        for (ChildLink link : table.getChildLinks()) {
+            if (link.reference() != null
+                    && pending.mayHaveChanges(link.reference().getForeignKey().childTable())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void supersedePendingChange(BoundTable table, Change change) throws SQLException {
+        Change previous = pending.mayHaveChanges(change.table) ? pending.findChange(change.table, change.key) : null;
+        if (previous == null) {
+            return;
+        }
+        change.id = previous.id;
+        // If the referenced values change, the rows held by this one have another parent now.
+        if (change.isDelete() != previous.isDelete()
+                || table.getChildLinks().stream().anyMatch(link -> link.successorLookup() != null)) {
+            pending.queueDependents(change);
+        }
+    }
+
+    private void applyChanges(BoundTable table, List<Change> changes) throws SQLException {
+        if (openCycle >= 0) {
+            for (Change change : changes) {
+                change.blockage = UNTRIED;
+                pending.putChange(change, Phase.QUEUED);
+                cycleHasQueuedChanges = true;
+            }
+            return;
+        }
+        writer.readStoredImages(table, changes);
+        if (changes.stream().anyMatch(change -> change.storedImage != null && change.needsWrite())) {
+            createPostponedIndexes();
+        }
+        checker.checkPendingParents(table, changes);
+        checker.checkParentsExist(table, table.getParentLinks(), changes);
+        checker.checkChildren(table, changes, ReferenceChecker.Timing.BEFORE_SINGLE_WRITE);
+        writer.writeChanges(table, changes);
+        boolean mayBeMissingParent = hasPendingChildren(table);
+        for (Change change : changes) {
+            if (change.blockage != null) {
+                if (!change.blockage.equals(change.savedBlockage)) {
+                    pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
+                }
+            } else if (change.id != 0) {
+                pending.removeChange(change);
+                pending.queueDependents(change);
+            } else if (mayBeMissingParent && !change.isDelete()) {
+                pending.queueDependents(change);
+            }
+        }
+    }
+
+    private void enterCycle(int cycle) throws SQLException {
+        if (cycle == openCycle) {
+            return;
+        }
+        if (cycleHasQueuedChanges) {
+            createPostponedIndexes();
+            GroupResolver resolver = new GroupResolver(dialect, schema, pending, writer, Phase.QUEUED);
+            resolver.resolveGroup(table -> schema.getCycle(table) == openCycle);
+            if (cycleHasDirectWrites && resolver.hasBlockedChanges()) {
+                throw new RejectedWriteException("a row was blocked after rows that may reference it had been written");
+            }
+        }
+        openCycle = cycle;
+        cycleHasDirectWrites = false;
+        cycleHasQueuedChanges = false;
+    }
+}

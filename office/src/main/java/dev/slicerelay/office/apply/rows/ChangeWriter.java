@@ -1,0 +1,184 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the rows of one transaction, and marks those that the database refuses. */
+public final class ChangeWriter {
+
+    private final Dialect dialect;
+    private final RowStatements statements;
+    private final SqlAction checkAfterWrite;
+    private long rowCountDelta;
+
+    ChangeWriter(Dialect dialect, SqlAction checkAfterWrite) {
+        this.dialect = dialect;
+        this.checkAfterWrite = checkAfterWrite;
+        statements = dialect.getRowStatements();
+    }
+
+    /** Returns the number of rows inserted minus the number deleted. */
+    public long getRowCountDelta() {
+        return rowCountDelta;
+    }
+
+    /** Runs {@code action} as {@link Dialect#runInSavepoint} does, and throws any error that no row has caused. */
+    @Nullable
+    SQLException tryAction(SqlAction action) throws SQLException {
+        long initialDelta = rowCountDelta;
+        SQLException error = dialect.runInSavepoint(action, true);
+        if (error != null) {
+            rowCountDelta = initialDelta;
+            if (!dialect.classifyError(error).isCausedByRow()) {
+                throw error;
+            }
+        }
+        return error;
+    }
+
+    /** Writes a chunk with no checks. Returns false if some rows were not affected, as the relay had expected. */
+    boolean writeChunk(BoundTable table, Message.Chunk chunk, RowBatch rows, boolean hasSecondaryIndexes)
+            throws SQLException {
+        int count = switch (chunk.operation()) {
+            case INSERT -> statements.loadRows(table, rows, hasSecondaryIndexes);
+            case DELETE -> statements.deleteRows(table, rows);
+            case UPDATE -> {
+                BitSet changed = chunk.changedColumns();
+                List<Integer> columns = new ArrayList<>(table.getWritableColumns());
+                columns.removeIf(column ->
+                        table.getTable().keyColumns().contains(column) || (changed != null && !changed.get(column)));
+                yield columns.isEmpty() ? 0 : statements.updateRows(table, columns, rows);
+            }
+        };
+        if (chunk.operation() != Operation.UPDATE) {
+            rowCountDelta += chunk.operation() == Operation.INSERT ? count : -count;
+        }
+        return count == rows.size();
+    }
+
+    /** Sets {@link Change#storedImage}. */
+    public void readStoredImages(BoundTable table, List<Change> changes) throws SQLException {
+        isolateRefusals(
+                changes,
+                batch -> statements.findMatches(
+                        table.getRowLookup(), table.createKeyBatch(batch, change -> change.key), (index, result) -> {
+                            Change change = batch.get(index);
+                            byte[] stored = table.getRowDecoder().mapRow(result);
+                            // A key that is equal but not identical belongs to the row that has replaced the one to
+                            // delete.
+                            if (!change.isDelete()
+                                    || Arrays.equals(
+                                            change.key,
+                                            RowWriter.encodeKey(table.getTable(), table.parseImage(stored)))) {
+                                change.storedImage = stored;
+                            }
+                        }));
+    }
+
+    /** Writes the changes that {@link Change#needsWrite}, and sets the blockage of each refused one. */
+    void writeChanges(BoundTable table, List<Change> changes) throws SQLException {
+        isolateRefusals(Change.selectMatching(changes, Change::needsWrite), batch -> writeBatch(table, batch));
+    }
+
+    private void isolateRefusals(List<Change> changes, SqlConsumer<List<Change>> action) throws SQLException {
+        SQLException error = changes.isEmpty() ? null : tryAction(() -> action.accept(changes));
+        if (error == null) {
+            return;
+        }
+        if (changes.size() == 1) {
+            changes.getFirst().blockage = Blockage.forRefusal(
+                    dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
+            return;
+        }
+        int partSize = dialect.getRetryPartSize(changes.size());
+        for (int start = 0; start < changes.size(); start += partSize) {
+            isolateRefusals(changes.subList(start, Math.min(start + partSize, changes.size())), action);
+        }
+    }
+
+    private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
+        List<Change> deletes = new ArrayList<>();
+        List<Change> inserts = new ArrayList<>();
+        Map<BitSet, List<Change>> updates = new LinkedHashMap<>();
+        for (Change change : changes) {
+            if (change.isDelete()) {
+                deletes.add(change);
+            } else if (change.storedImage == null) {
+                inserts.add(change);
+            } else {
+                updates.computeIfAbsent(change.findChangedColumns(table), columns -> new ArrayList<>())
+                        .add(change);
+            }
+        }
+        if (!deletes.isEmpty()) {
+            requireAllAffected(
+                    statements.deleteRows(table, table.createKeyBatch(deletes, change -> change.key)), deletes);
+        }
+        if (!inserts.isEmpty()) {
+            requireAllAffected(statements.insertRows(table, table.createBatch(inserts, Change::getImage)), inserts);
+        }
+        for (Map.Entry<BitSet, List<Change>> group : updates.entrySet()) {
+            List<Integer> columns = table.getWritableColumns().stream()
+                    .filter(group.getKey()::get)
+                    .toList();
+            if (!columns.isEmpty()) {
+                requireAllAffected(
+                        statements.updateRows(table, columns, table.createBatch(group.getValue(), Change::getImage)),
+                        group.getValue());
+            }
+        }
+        rowCountDelta += inserts.size() - deletes.size();
+        if (!table.hasExactTypes()) {
+            requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
+        }
+        checkAfterWrite.run();
+    }
+
+    private static void requireAllAffected(int affectedCount, List<Change> changes) throws SQLException {
+        if (affectedCount < changes.size()) {
+            throw new RejectedWriteException("a local trigger or rule ignored the change");
+        }
+    }
+
+    private void requireStoredIntact(BoundTable table, List<Change> written) throws SQLException {
+        BitSet found = new BitSet();
+        statements.findMatches(
+                table.getRowLookup(), table.createKeyBatch(written, change -> change.key), (index, result) -> {
+                    Change readBack = new Change(table.getIndex(), written.get(index).key, written.get(index).image);
+                    readBack.storedImage = table.getRowDecoder().mapRow(result);
+                    if (readBack.needsWrite()) {
+                        throw createTypeError(
+                                table, readBack.findChangedColumns(table).nextSetBit(0));
+                    }
+                    found.set(index);
+                });
+        if (found.cardinality() < written.size()) {
+            throw createTypeError(table, table.getTable().keyColumns().getFirst());
+        }
+    }
+
+    private static SQLException createTypeError(BoundTable table, int columnIndex) {
+        Column column = table.getTable().columns().get(columnIndex);
+        return new RejectedWriteException("column " + column.name() + " of type "
+                + table.getLocal().getColumn(column.name()).type() + " cannot store this " + column.sqlType()
+                + " value exactly");
+    }
+}

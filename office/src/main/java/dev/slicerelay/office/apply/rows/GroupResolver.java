@@ -1,0 +1,196 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.rows.ReferenceChecker.Timing;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Applies changes that can only succeed together: the rows of a cycle, swapped unique values, or a row that replaces
+ * another under the same children. One instance resolves one group.
+ *
+ * <p>It computes a greatest fixed point. An attempt writes the whole group in a savepoint with foreign keys deferred, and
+ * then checks every reference that the writes touched. A change that fails leaves the group with its dependents. If any
+ * of those had been written, the attempt is undone and repeated. The group shrinks each time, so this ends, usually
+ * after one or two attempts, and the last attempt leaves no orphan.
+ */
+final class GroupResolver {
+    private final Dialect dialect;
+    private final BoundSchema schema;
+    private final PendingChanges pending;
+    private final ChangeWriter writer;
+    private final ReferenceChecker checker;
+    private final GroupDependencies dependencies;
+    private final List<BoundTable> tables = new ArrayList<>();
+    /** The changes that the current attempt has completed. */
+    private final BitSet writtenIds = new BitSet();
+    /** The changes that the current attempt has tried and not completed. */
+    private final BitSet failedIds = new BitSet();
+    /** The changes whose rows the current attempt has given temporary values. */
+    private final BitSet displacedIds = new BitSet();
+
+    @FunctionalInterface
+    private interface BatchAction {
+        void accept(BoundTable table, List<Change> changes) throws SQLException;
+    }
+
+    /** {@code indefinitePhase} is the next phase of a change whose blockage is not definite. */
+    GroupResolver(
+            Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer, Phase indefinitePhase) {
+        this.dialect = dialect;
+        this.schema = schema;
+        this.pending = pending;
+        this.writer = writer;
+        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+        dependencies = new GroupDependencies(schema, pending, indefinitePhase);
+    }
+
+    /** Resolves the queued changes of the tables that {@code tableFilter} accepts. */
+    void resolveGroup(IntPredicate tableFilter) throws SQLException {
+        for (int table : pending.listTables()) {
+            if (tableFilter.test(table) && pending.activateQueued(table)) {
+                tables.add(schema.getTable(table));
+            }
+        }
+        if (tables.isEmpty()) {
+            return;
+        }
+        forEachActive(tables, change -> true, this::prepareChanges);
+        forEachActive(tables, change -> !change.isDelete(), (table, changes) -> {
+            checker.checkPendingParents(table, changes);
+            dependencies.removeBlocked(changes);
+        });
+        dialect.deferForeignKeys();
+        SQLException error;
+        do {
+            error = writer.tryAction(this::attemptGroup);
+        } while (error != null && needsUndo());
+        if (error != null) {
+            throw error;
+        }
+        pending.removeActiveGroup();
+    }
+
+    boolean hasBlockedChanges() {
+        return !dependencies.getBlockedIds().isEmpty();
+    }
+
+    private void prepareChanges(BoundTable table, List<Change> changes) throws SQLException {
+        changes.forEach(change -> change.storedImage = null);
+        writer.readStoredImages(table, changes);
+        for (Change change : changes) {
+            pending.saveStoredImage(change);
+            if (change.needsWrite()) {
+                dependencies.addChange(table, change);
+            }
+        }
+        dependencies.removeBlocked(changes);
+    }
+
+    private void attemptGroup() throws SQLException {
+        writtenIds.clear();
+        failedIds.clear();
+        displacedIds.clear();
+        writeRemaining();
+        if (!failedIds.isEmpty()) {
+            displaceConflictingRows();
+            int writtenCount;
+            do {
+                writtenCount = writtenIds.cardinality();
+                writeRemaining();
+            } while (!failedIds.isEmpty() && writtenIds.cardinality() > writtenCount);
+        }
+        // A failure may be due to a write that has to be undone anyway, so it counts only in a valid attempt.
+        requireValidAttempt();
+        for (BoundTable table : failedIds.isEmpty() ? List.<BoundTable>of() : tables) {
+            pending.forEachInPhase(
+                    table.getIndex(),
+                    Phase.ACTIVE,
+                    batch -> dependencies.removeBlocked(
+                            Change.selectMatching(batch, change -> failedIds.get(change.id))));
+        }
+        requireValidAttempt();
+        forEachActive(tables, change -> !change.isDelete(), (table, changes) -> {
+            checker.checkParentsExist(table, table.getParentLinks(), changes);
+            dependencies.removeBlocked(changes);
+        });
+        requireValidAttempt();
+        forEachActive(tables.reversed(), change -> change.storedImage != null, (table, changes) -> {
+            checker.checkChildren(table, changes, Timing.AFTER_GROUP);
+            dependencies.removeBlocked(changes);
+        });
+        requireValidAttempt();
+    }
+
+    /** Deletes go first, since they free unique values. */
+    private void writeRemaining() throws SQLException {
+        forEachActive(tables.reversed(), change -> change.isDelete() && !writtenIds.get(change.id), this::writeBatch);
+        forEachActive(tables, change -> !change.isDelete() && !writtenIds.get(change.id), this::writeBatch);
+        failedIds.andNot(dependencies.getBlockedIds());
+    }
+
+    private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
+        checker.checkChildren(table, changes, Timing.BEFORE_GROUP_WRITE);
+        writer.writeChanges(table, changes);
+        List<Change> refused = new ArrayList<>();
+        for (Change change : changes) {
+            failedIds.set(change.id, change.blockage != null);
+            if (change.blockage == null) {
+                writtenIds.set(change.id);
+            } else if (change.blockage.definite()) {
+                refused.add(change);
+            } else {
+                pending.putChange(change, Phase.ACTIVE);
+            }
+        }
+        dependencies.removeBlocked(refused);
+    }
+
+    /** Frees the old unique values of each update that has met a conflict, because unique checks cannot be deferred. */
+    private void displaceConflictingRows() throws SQLException {
+        for (BoundTable table : tables) {
+            pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
+                List<Change> conflicting = Change.selectMatching(
+                        batch,
+                        change -> failedIds.get(change.id)
+                                && !change.isDelete()
+                                && change.storedImage != null
+                                && change.getBlockage().state() == State.PARKED);
+                conflicting.forEach(change -> displacedIds.set(change.id));
+                TemporaryValues.writeTemporaryValues(writer, table, conflicting);
+            });
+        }
+    }
+
+    private boolean needsUndo() {
+        return dependencies.getBlockedIds().intersects(writtenIds)
+                || dependencies.getBlockedIds().intersects(displacedIds);
+    }
+
+    private void requireValidAttempt() throws SQLException {
+        if (needsUndo()) {
+            throw new RejectedWriteException("a change was blocked after it had been written");
+        }
+    }
+
+    /** Visits the matching changes of the group, with their earlier blockages cleared. */
+    private void forEachActive(List<BoundTable> order, Predicate<Change> filter, BatchAction action)
+            throws SQLException {
+        for (BoundTable table : order) {
+            pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
+                List<Change> changes = Change.selectMatching(batch, filter);
+                changes.forEach(change -> change.blockage = null);
+                action.accept(table, changes);
+            });
+        }
+    }
+}

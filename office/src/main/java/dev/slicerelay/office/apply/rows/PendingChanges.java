@@ -1,0 +1,395 @@
+package dev.slicerelay.office.apply.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.catalog.Labels;
+import dev.slicerelay.office.apply.catalog.Reference;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.SqliteBackend;
+import dev.slicerelay.office.apply.sqlite.SqliteDialect;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that are not applied: the committed exceptions, and those that the current transaction has postponed.
+ *
+ * <p>They are in a private temporary SQLite database, opened at first use. That bounds memory, keeps findings when the
+ * office database rolls back to a savepoint, and spares a PostgreSQL office a round trip per lookup. {@link StateTables}
+ * has the durable copy. Not thread-safe.
+ */
+public final class PendingChanges implements AutoCloseable {
+    /** The stage that a change has reached in the current transaction. */
+    public enum Phase {
+        /** Blocked, and equal to its row in the exception table. */
+        SAVED,
+        /** Blocked, and still to be saved. */
+        BLOCKED,
+        /** To be tried in a group. */
+        QUEUED,
+        /** In the group that is being tried. */
+        ACTIVE
+    }
+
+    private static final int MAX_BATCH_ROWS = 1024;
+    private static final int MAX_BATCH_BYTES = 1024 * 1024;
+    private static final int MAX_IDLE_PAGE_COUNT = 256;
+    private static final int FILTER_BIT_COUNT = 1 << 23;
+    private static final String PUT_CHANGE = SqlText.loadResource("put-change");
+    private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
+    private static final String SELECT_CHANGE =
+            "SELECT id, table_index, row_key, image, stored_image, state, reason, blocker, definite FROM change ";
+    /** A change that waits for no other. Comparing ids makes one member of each cycle of blockers a root. */
+    private static final String IS_ROOT =
+            "NOT EXISTS (SELECT 1 FROM change b WHERE b.label_hash = change.blocker_hash AND b.id < change.id)";
+
+    private final Schema schema;
+    private final BitSet tablesWithChanges = new BitSet();
+    private final BitSet tablesWithUpserts = new BitSet();
+    /** A Bloom filter of the labels, blockers and referenced values of the changes. It is cleared when there are none. */
+    private BitSet filter = new BitSet();
+
+    private final long[] committedCounts = new long[State.values().length];
+    private Map<Integer, List<Reference>> referencesByParent = Map.of();
+    private @Nullable SqlSession session;
+    private boolean inTransaction;
+
+    public PendingChanges(Schema schema) {
+        this.schema = schema;
+    }
+
+    public long getCommittedCount(State state) {
+        return committedCounts[state.ordinal()];
+    }
+
+    /** Returns a superset of the tables that have changes, in ascending order. */
+    public List<Integer> listTables() {
+        return tablesWithChanges.isEmpty()
+                ? List.of()
+                : tablesWithChanges.stream().boxed().toList();
+    }
+
+    boolean mayHaveChanges(int table) {
+        return tablesWithChanges.get(table);
+    }
+
+    boolean mayHaveUpserts(int table) {
+        return tablesWithUpserts.get(table);
+    }
+
+    /** Returns false if the row with {@code label} has no change and blocks none. */
+    boolean mayInvolveRow(String label) {
+        return mayContain(requireNonNull(hashLabel(label)));
+    }
+
+    /** Returns false if no insert or update has the referenced {@code value}. */
+    boolean mayProvideValue(byte[] value) {
+        return mayContain(Hashing.hashBytes(value));
+    }
+
+    private boolean mayContain(long hash) {
+        return filter.get((int) hash & (FILTER_BIT_COUNT - 1))
+                && filter.get((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+    }
+
+    private @Nullable Long addToFilter(@Nullable Long hash) {
+        if (hash != null) {
+            filter.set(hash.intValue() & (FILTER_BIT_COUNT - 1));
+            filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+        }
+        return hash;
+    }
+
+    /** Returns whether the current transaction has read or written any change. */
+    public boolean isInTransaction() {
+        return inTransaction;
+    }
+
+    String formatLabel(Change change) {
+        return Labels.formatLabel(schema.getTable(change.table), change.key);
+    }
+
+    @Nullable
+    Change findChange(int table, byte[] key) throws SQLException {
+        return mayInvolveRow(Labels.formatLabel(schema.getTable(table), key))
+                ? findFirst("WHERE table_index = ? AND row_key = ?", table, key)
+                : null;
+    }
+
+    /** Returns an insert or update outside the active group whose image has the referenced {@code value}. */
+    @Nullable
+    Change findInactiveProvider(byte[] value) throws SQLException {
+        if (!mayProvideValue(value)) {
+            return null;
+        }
+        return findFirst(
+                "WHERE id IN (SELECT change_id FROM provision WHERE value = ?) AND phase <> ?",
+                value,
+                Phase.ACTIVE.ordinal());
+    }
+
+    Change getChange(int id) throws SQLException {
+        return requireNonNull(findFirst("WHERE id = ?", id));
+    }
+
+    /** Stores {@code change} in place of the one with its id. An id of 0 is replaced by a new one. */
+    public void putChange(Change change, Phase phase) throws SQLException {
+        SqlSession sql = getSession();
+        if (change.id == 0) {
+            change.id = Math.toIntExact(sql.queryLong("SELECT coalesce(max(id), 0) + 1 FROM change"));
+        } else {
+            sql.executeUpdate("DELETE FROM provision WHERE change_id = ?", change.id);
+        }
+        Blockage blockage = change.getBlockage();
+        sql.executeUpdate(
+                PUT_CHANGE,
+                change.id,
+                change.table,
+                change.key,
+                addToFilter(hashLabel(formatLabel(change))),
+                phase == Phase.SAVED ? hashChange(change) : null,
+                change.image,
+                phase.ordinal(),
+                blockage.state().name(),
+                blockage.reason(),
+                blockage.blocker(),
+                addToFilter(hashLabel(blockage.blocker())),
+                blockage.definite());
+        tablesWithChanges.set(change.table);
+        if (change.isDelete()) {
+            return;
+        }
+        tablesWithUpserts.set(change.table);
+        for (Reference reference : referencesByParent.getOrDefault(change.table, List.of())) {
+            byte[] value = reference.encodeParent(change.getImage());
+            if (value != null) {
+                addToFilter(Hashing.hashBytes(value));
+                sql.executeUpdate("INSERT OR IGNORE INTO provision VALUES (?, ?)", change.id, value);
+            }
+        }
+    }
+
+    void saveStoredImage(Change change) throws SQLException {
+        getSession()
+                .executeUpdate(
+                        "UPDATE change SET stored_image = ?1 WHERE id = ?2 AND stored_image IS NOT ?1",
+                        change.storedImage,
+                        change.id);
+    }
+
+    void removeChange(Change change) throws SQLException {
+        getSession().executeUpdate("DELETE FROM change WHERE id = ?", change.id);
+    }
+
+    /** Queues the changes that the row of {@code blocker} blocks. */
+    void queueDependents(Change blocker) throws SQLException {
+        getSession()
+                .executeUpdate(
+                        "UPDATE change SET phase = ?1 WHERE blocker_hash = ?2 AND phase <> ?1",
+                        Phase.QUEUED.ordinal(),
+                        hashLabel(formatLabel(blocker)));
+    }
+
+    /** Queues every change that a queued one blocks, directly or not. */
+    void queueAllDependents() throws SQLException {
+        getSession().executeUpdate(QUEUE_DEPENDENTS, Phase.QUEUED.ordinal());
+    }
+
+    public void queueIndefiniteRoots() throws SQLException {
+        getSession()
+                .executeUpdate("UPDATE change SET phase = ? WHERE NOT definite AND " + IS_ROOT, Phase.QUEUED.ordinal());
+    }
+
+    /** Returns the next batch of definitely blocked changes that wait for no other change. */
+    public List<Change> readDefiniteRoots(int afterId) throws SQLException {
+        return readBatch("WHERE id > ? AND definite AND " + IS_ROOT + " ORDER BY id", afterId);
+    }
+
+    /** Adds the queued changes of {@code table} to the active group, and returns whether there were any. */
+    boolean activateQueued(int table) throws SQLException {
+        return getSession()
+                        .executeUpdate(
+                                "UPDATE change SET phase = ? WHERE phase = ? AND table_index = ?",
+                                Phase.ACTIVE.ordinal(),
+                                Phase.QUEUED.ordinal(),
+                                table)
+                > 0;
+    }
+
+    void addDependency(Change change, byte[] value) throws SQLException {
+        getSession().executeUpdate("INSERT OR IGNORE INTO dependency VALUES (?, ?)", value, change.id);
+    }
+
+    /** Visits the active changes that depend on {@code value}. */
+    void forEachDependent(byte[] value, SqlConsumer<List<Change>> consumer) throws SQLException {
+        forEachBatch(
+                "JOIN dependency ON change_id = id WHERE value = ? AND +phase = ? AND change_id > ? ORDER BY change_id",
+                value,
+                Phase.ACTIVE,
+                consumer);
+    }
+
+    void forEachInPhase(int table, Phase phase, SqlConsumer<List<Change>> consumer) throws SQLException {
+        forEachBatch(
+                "INDEXED BY change_phase WHERE table_index = ? AND phase = ? AND id > ? ORDER BY id",
+                table,
+                phase,
+                consumer);
+    }
+
+    /** Removes the active group, which has been applied, and queues the changes that it blocked. */
+    void removeActiveGroup() throws SQLException {
+        SqlSession sql = getSession();
+        sql.executeUpdate(
+                "UPDATE change SET phase = ?1 WHERE +phase < ?1 AND blocker_hash IN (SELECT label_hash FROM change WHERE phase = ?2)",
+                Phase.QUEUED.ordinal(),
+                Phase.ACTIVE.ordinal());
+        sql.executeUpdate("DELETE FROM change WHERE phase = ?", Phase.ACTIVE.ordinal());
+        sql.executeUpdate("DELETE FROM dependency");
+    }
+
+    /** Makes the exception table equal to these changes, which must all be blocked. Returns whether it differed. */
+    public boolean saveChanges(StateTables tables, SqlConsumer<List<Change>> storedImageReader) throws SQLException {
+        SqlSession sql = getSession();
+        long initialWriteCount = tables.getExceptionWriteCount();
+        List<Integer> removed;
+        do {
+            removed = sql.queryList(
+                    "DELETE FROM removal WHERE change_id IN (SELECT change_id FROM removal LIMIT ?) RETURNING change_id",
+                    result -> result.getInt(1),
+                    MAX_BATCH_ROWS);
+            tables.deleteExceptions(removed);
+        } while (!removed.isEmpty());
+        for (int table : listTables()) {
+            forEachInPhase(table, Phase.BLOCKED, batch -> {
+                List<Change> modified = new ArrayList<>();
+                for (Change change : batch) {
+                    if (sql.executeUpdate(
+                                    "UPDATE change SET saved_hash = ?1 WHERE id = ?2 AND saved_hash IS NOT ?1",
+                                    hashChange(change),
+                                    change.id)
+                            > 0) {
+                        modified.add(change);
+                    }
+                }
+                if (!modified.isEmpty()) {
+                    storedImageReader.accept(modified);
+                    tables.putExceptions(schema, modified);
+                }
+            });
+        }
+        sql.executeUpdate(
+                "UPDATE change SET phase = ?, stored_image = NULL WHERE phase = ?",
+                Phase.SAVED.ordinal(),
+                Phase.BLOCKED.ordinal());
+        return tables.getExceptionWriteCount() != initialWriteCount;
+    }
+
+    public void commitTransaction() throws SQLException {
+        if (!inTransaction) {
+            return;
+        }
+        SqlSession sql = getSession();
+        for (int table : listTables()) {
+            if (!sql.hasRows("SELECT 1 FROM change WHERE table_index = ?", table)) {
+                tablesWithChanges.clear(table);
+                tablesWithUpserts.clear(table);
+            }
+        }
+        for (State state : State.values()) {
+            committedCounts[state.ordinal()] =
+                    sql.queryLong("SELECT change_count FROM state_count WHERE state = ?", state.name());
+        }
+        sql.executeUpdate("COMMIT");
+        inTransaction = false;
+        if (tablesWithChanges.isEmpty()) {
+            filter = new BitSet();
+            if (sql.queryLong("PRAGMA page_count") > MAX_IDLE_PAGE_COUNT) {
+                close();
+            }
+        }
+    }
+
+    public void rollbackTransaction() throws SQLException {
+        if (inTransaction) {
+            SqliteDialect.rollbackSession(getSession());
+            inTransaction = false;
+        }
+    }
+
+    /** Discards all changes and deletes the temporary file. */
+    @Override
+    public void close() throws SQLException {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    private SqlSession getSession() throws SQLException {
+        SqlSession current = session;
+        if (current == null) {
+            current = SqliteBackend.openSession("file:");
+            current.executeScript("pending-changes");
+            session = current;
+            referencesByParent = Reference.listReferences(schema).stream()
+                    .collect(Collectors.groupingBy(
+                            reference -> reference.getForeignKey().parentTable()));
+        }
+        if (!inTransaction) {
+            current.executeUpdate("BEGIN");
+            inTransaction = true;
+        }
+        return current;
+    }
+
+    private @Nullable Change findFirst(String condition, Object... parameters) throws SQLException {
+        List<Change> changes = readBatch(condition + " LIMIT 1", parameters);
+        return changes.isEmpty() ? null : changes.getFirst();
+    }
+
+    private void forEachBatch(String condition, Object filter, Phase phase, SqlConsumer<List<Change>> consumer)
+            throws SQLException {
+        List<Change> batch = readBatch(condition, filter, phase.ordinal(), 0);
+        while (!batch.isEmpty()) {
+            consumer.accept(batch);
+            batch = readBatch(condition, filter, phase.ordinal(), batch.getLast().id);
+        }
+    }
+
+    private List<Change> readBatch(String condition, Object... parameters) throws SQLException {
+        List<Change> batch = new ArrayList<>();
+        long byteCount = 0;
+        try (ResultSet result = getSession()
+                .bindParameters(SELECT_CHANGE + condition, parameters)
+                .executeQuery()) {
+            while (batch.size() < MAX_BATCH_ROWS && byteCount < MAX_BATCH_BYTES && result.next()) {
+                Change change = StateTables.readChange(result);
+                byteCount += (change.image == null ? 0L : change.image.length)
+                        + (change.storedImage == null ? 0L : change.storedImage.length);
+                batch.add(change);
+            }
+        }
+        return batch;
+    }
+
+    private static @Nullable Long hashLabel(String label) {
+        return label.isEmpty() ? null : Hashing.hashBytes(label.getBytes(UTF_8));
+    }
+
+    private static long hashChange(Change change) {
+        long hash = Hashing.hashBytes(change.getBlockage().toString().getBytes(UTF_8));
+        return change.image == null ? hash : Hashing.addBytes(hash, change.image, 0, change.image.length);
+    }
+}

@@ -1,0 +1,172 @@
+package dev.slicerelay.office.apply.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.catalog.Labels;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.catalog.Reference;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sets the blockage of changes that would leave a row without its parent. It considers only those that need a write. */
+final class ReferenceChecker {
+    private final RowStatements statements;
+    private final BoundSchema schema;
+    private final PendingChanges pending;
+
+    /** When children are checked, which decides the foreign keys that matter. */
+    enum Timing {
+        /** Before a write that must leave no orphan by itself. */
+        BEFORE_SINGLE_WRITE,
+        /** Before a write in a group, which may leave orphans until the group is complete. */
+        BEFORE_GROUP_WRITE,
+        /** After a group, when another row may have taken over the referenced values. */
+        AFTER_GROUP
+    }
+
+    ReferenceChecker(RowStatements statements, BoundSchema schema, PendingChanges pending) {
+        this.statements = statements;
+        this.schema = schema;
+        this.pending = pending;
+    }
+
+    /** Holds each insert or update whose parent has a pending insert or update outside the active group. */
+    void checkPendingParents(BoundTable table, List<Change> changes) throws SQLException {
+        int cycle = schema.getCycle(table.getIndex());
+        for (ParentLink link : table.getParentLinks()) {
+            Reference reference = link.reference();
+            if (reference == null
+                    || !pending.mayHaveUpserts(reference.getForeignKey().parentTable())) {
+                continue;
+            }
+            for (List<Change> siblings : groupByParent(table, link, changes)) {
+                Change parent = pending.findInactiveProvider(
+                        requireNonNull(reference.encodeChild(siblings.getFirst().getImage())));
+                if (parent != null) {
+                    // In a cycle, the parent may in turn be waiting for this change.
+                    boolean definite =
+                            parent.getBlockage().definite() && (cycle < 0 || cycle != schema.getCycle(parent.table));
+                    Blockage blockage = Blockage.forPendingParent(pending.formatLabel(parent), definite);
+                    siblings.forEach(change -> change.blockage = blockage);
+                }
+            }
+        }
+    }
+
+    /** Blocks each insert or update whose parent is not in the office database. */
+    void checkParentsExist(BoundTable table, List<ParentLink> links, List<Change> changes) throws SQLException {
+        for (ParentLink link : links) {
+            List<List<Change>> groups = groupByParent(table, link, changes);
+            RowBatch rows = RowBatch.fromImages(
+                    table.getTable().columns(),
+                    groups,
+                    group -> group.getFirst().getImage());
+            BitSet found = findExisting(link.lookup(), rows);
+            for (int index = found.nextClearBit(0); index < groups.size(); index = found.nextClearBit(index + 1)) {
+                Row row = rows.getRow(index);
+                String parent = Labels.formatLabel(
+                        link.parentName(),
+                        link.lookup().matches().stream()
+                                .map(match -> ValueCodec.formatValue(match.valueColumn(), row, match.valueIndex()))
+                                .toList());
+                Blockage blockage = link.reference() == null
+                        ? Blockage.forMissingLocalParent(parent)
+                        : Blockage.forMissingParent(parent);
+                groups.get(index).forEach(change -> change.blockage = blockage);
+            }
+        }
+    }
+
+    /** Retains each row whose delete or update removes values that a row in the office database references. */
+    void checkChildren(BoundTable table, List<Change> changes, Timing timing) throws SQLException {
+        // Local foreign keys come last in the list. They are checked first, because their result is definite.
+        for (ChildLink link : table.getChildLinks().reversed()) {
+            List<Change> releasing = Change.selectMatching(
+                    changes,
+                    change -> change.storedImage != null
+                            && change.needsWrite()
+                            && (timing == Timing.BEFORE_SINGLE_WRITE
+                                    || isDeferred(link, change) == (timing == Timing.AFTER_GROUP))
+                            && releasesValues(table, link, change));
+            Lookup successorLookup = link.successorLookup();
+            if (releasing.isEmpty()) {
+                continue;
+            }
+            RowBatch rows = table.createBatch(releasing, Change::getStoredImage);
+            BitSet succeeded = timing == Timing.AFTER_GROUP && successorLookup != null
+                    ? findExisting(successorLookup, rows)
+                    : new BitSet();
+            statements.findMatches(link.lookup(), rows, (index, result) -> {
+                Change change = releasing.get(index);
+                if (!succeeded.get(index)) {
+                    change.blockage = Blockage.forChild(
+                            link.labelMapper().mapRow(result), link.reference() == null && !isDeferred(link, change));
+                }
+            });
+        }
+    }
+
+    private static boolean isDeferred(ChildLink link, Change change) {
+        return change.isDelete() ? link.defersDelete() : link.defersUpdate();
+    }
+
+    private static boolean releasesValues(BoundTable table, ChildLink link, Change change) {
+        if (!change.isDelete() && link.successorLookup() == null) {
+            return false;
+        }
+        ByteBuffer before = extractValues(link.lookup(), table.parseImage(change.getStoredImage()));
+        return before != null
+                && (change.isDelete()
+                        || !before.equals(extractValues(link.lookup(), table.parseImage(change.getImage()))));
+    }
+
+    private static List<List<Change>> groupByParent(BoundTable table, ParentLink link, List<Change> changes) {
+        RowReader reader = new RowReader(table.getTable().columns());
+        Map<ByteBuffer, List<Change>> groups = new LinkedHashMap<>();
+        for (Change change : changes) {
+            ByteBuffer values = change.needsWrite() && !change.isDelete()
+                    ? extractValues(link.lookup(), reader.wrap(change.getImage()))
+                    : null;
+            if (values != null) {
+                groups.computeIfAbsent(values, key -> new ArrayList<>(1)).add(change);
+            }
+        }
+        return new ArrayList<>(groups.values());
+    }
+
+    /** Returns the values of {@code row} that {@code lookup} searches for, or null if one is NULL. */
+    private static @Nullable ByteBuffer extractValues(Lookup lookup, Row row) {
+        RowWriter values = new RowWriter(lookup.matches().size());
+        for (Lookup.Match match : lookup.matches()) {
+            if (row.isNull(match.valueIndex())) {
+                return null;
+            }
+            values.addValue(row, match.valueIndex());
+        }
+        return ByteBuffer.wrap(values.finishRow());
+    }
+
+    private BitSet findExisting(Lookup lookup, RowBatch rows) throws SQLException {
+        BitSet found = new BitSet();
+        if (rows.size() > 0) {
+            statements.findMatches(lookup, rows, (index, result) -> found.set(index));
+        }
+        return found;
+    }
+}

@@ -1,0 +1,198 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.Labels;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.SchemaCodec;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The office's own tables: its identity, position, schema and exceptions. The caller provides the transaction. */
+public final class StateTables {
+    private static final Logger LOG = LoggerFactory.getLogger(StateTables.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
+    private static final String SELECT_CHANGE =
+            "SELECT id, table_index, row_key, image, NULL, state, reason, blocker, definite FROM _slicerelay_exception";
+
+    private final Dialect dialect;
+    private final SqlSession session;
+    private long exceptionWriteCount;
+
+    /** The state row. {@code commitCount} shows whether a commit with an unknown outcome took effect. */
+    public record StoredState(Position position, long rowCount, long commitCount) {}
+
+    public StateTables(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+    }
+
+    /** Creates the tables, or checks that they belong to this office. */
+    public void claimDatabase(String officeId, String sourceId) throws SQLException {
+        if (!dialect.hasStateTable()) {
+            session.executeScript("state-tables");
+            session.executeUpdate(
+                    "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
+                    FORMAT_VERSION,
+                    officeId,
+                    sourceId);
+        }
+        long version = session.queryLong("SELECT max(format_version) FROM _slicerelay_state");
+        if (version != FORMAT_VERSION) {
+            throw new ConfigurationException("the office database has format version " + version
+                    + ", but this program supports version " + FORMAT_VERSION + "; upgrade slicerelay");
+        }
+        String owner = session.queryList("SELECT office_id FROM _slicerelay_state", result -> result.getString(1))
+                .getFirst();
+        if (!owner.equals(officeId)) {
+            throw new ConfigurationException(
+                    "the database belongs to office " + owner + ", but the token is for office " + officeId
+                            + "; use that office's own database, or an empty one");
+        }
+        String reset =
+                "UPDATE _slicerelay_state SET source_id = ?, epoch = 0, horizon = 0, created_micros = 0 WHERE source_id <> ?";
+        if (session.executeUpdate(reset, sourceId, sourceId) > 0) {
+            LOG.info("The token is from another installation at the source, so the office's rows will be reconciled");
+        }
+    }
+
+    public StoredState readState() throws SQLException {
+        return session.queryList(
+                        "SELECT epoch, horizon, created_micros, row_count, commit_count FROM _slicerelay_state",
+                        result -> new StoredState(
+                                new Position(result.getLong(1), result.getLong(2), result.getLong(3)),
+                                result.getLong(4),
+                                result.getLong(5)))
+                .getFirst();
+    }
+
+    /** Replaces {@code previous}, and fails if the database has another state, as after a restore into the open file. */
+    public void writeState(StoredState previous, StoredState next) throws SQLException {
+        Position position = next.position();
+        int count = session.executeUpdate(
+                "UPDATE _slicerelay_state SET epoch = ?, horizon = ?, created_micros = ?, row_count = ?, commit_count = ? WHERE id = 1 AND commit_count = ?",
+                position.epoch(),
+                position.horizon(),
+                position.createdMicros(),
+                next.rowCount(),
+                next.commitCount(),
+                previous.commitCount());
+        if (count != 1) {
+            throw new OfficeDatabaseException("another program has changed the table _slicerelay_state");
+        }
+    }
+
+    @Nullable
+    public Schema readSchema() throws SQLException {
+        return session
+                .queryList(
+                        "SELECT definition FROM _slicerelay_schema",
+                        result -> SchemaCodec.decodeSchema(result.getBytes(1)))
+                .stream()
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Stores {@code schema} and deletes the exceptions, whose images follow the previous one. */
+    public void replaceSchema(Schema schema) throws SQLException {
+        session.executeSql("DELETE FROM _slicerelay_exception");
+        session.executeSql("DELETE FROM _slicerelay_schema");
+        session.executeUpdate("INSERT INTO _slicerelay_schema VALUES (?, ?)", 1, SchemaCodec.encodeSchema(schema));
+    }
+
+    /** Returns the number of exception rows that this object has inserted or deleted. */
+    public long getExceptionWriteCount() {
+        return exceptionWriteCount;
+    }
+
+    void deleteExceptions(List<Integer> ids) throws SQLException {
+        String sql = "DELETE FROM _slicerelay_exception WHERE id = ?";
+        for (int id : ids) {
+            session.bindParameters(sql, id).addBatch();
+        }
+        executeBatch(sql, ids.size());
+    }
+
+    void putExceptions(Schema schema, List<Change> changes) throws SQLException {
+        for (Change change : changes) {
+            Blockage blockage = change.getBlockage();
+            session.bindParameters(
+                            PUT_EXCEPTION,
+                            change.id,
+                            change.table,
+                            change.key,
+                            change.image,
+                            blockage.state().name(),
+                            blockage.reason(),
+                            blockage.blocker(),
+                            blockage.definite(),
+                            Labels.formatLabel(schema.getTable(change.table), change.key),
+                            change.storedImage != null)
+                    .addBatch();
+        }
+        executeBatch(PUT_EXCEPTION, changes.size());
+    }
+
+    private void executeBatch(String sql, int rowCount) throws SQLException {
+        if (rowCount > 0) {
+            session.prepareStatement(sql).executeBatch();
+            exceptionWriteCount += rowCount;
+        }
+    }
+
+    public void scanExceptions(SqlConsumer<Change> consumer) throws SQLException {
+        session.scanRows(SELECT_CHANGE, result -> consumer.accept(readChange(result)));
+    }
+
+    public void scanExceptions(int table, SqlConsumer<Change> consumer) throws SQLException {
+        session.scanRows(
+                SELECT_CHANGE + " WHERE table_index = " + table, result -> consumer.accept(readChange(result)));
+    }
+
+    public OfficeDatabase.ExceptionPage readExceptionPage(Schema schema, long cursor, int limit) throws SQLException {
+        long[] lastId = {cursor};
+        List<ExceptionEntry> entries = session.queryList(
+                "SELECT id, table_index, row_key, state, reason, blocker, image IS NULL, present FROM _slicerelay_exception WHERE id > ? ORDER BY id LIMIT ?",
+                result -> {
+                    lastId[0] = result.getLong(1);
+                    Table table = schema.getTable(result.getInt(2));
+                    State state = State.valueOf(result.getString(4));
+                    ExceptionEntry.Effect upsertEffect =
+                            result.getBoolean(8) ? ExceptionEntry.Effect.OUTDATED : ExceptionEntry.Effect.MISSING;
+                    return new ExceptionEntry(
+                            table.getDisplayName(),
+                            Labels.formatKey(table, result.getBytes(3)),
+                            state,
+                            result.getString(5),
+                            state == State.PARKED ? "" : result.getString(6),
+                            result.getBoolean(7) ? ExceptionEntry.Effect.EXTRA : upsertEffect);
+                },
+                cursor,
+                limit);
+        return new OfficeDatabase.ExceptionPage(entries, lastId[0], entries.size() < limit);
+    }
+
+    /** Reads id, table, key, image, stored image, state, reason, blocker and definiteness, in that order. */
+    static Change readChange(ResultSet result) throws SQLException {
+        Change change = new Change(result.getInt(2), result.getBytes(3), result.getBytes(4));
+        change.id = result.getInt(1);
+        change.storedImage = result.getBytes(5);
+        change.blockage = new Blockage(
+                State.valueOf(result.getString(6)), result.getString(7), result.getString(8), result.getBoolean(9));
+        return change;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Frees a row's unique values by updating it to values that no other row has. Deleting and reinserting the row would
+ * lose its local columns.
+ */
+final class TemporaryValues {
+    private static final int MAX_ATTEMPT_COUNT = 16;
+    private static final int FIRST_IDEOGRAPH = 0x4E00;
+    private static final int IDEOGRAPH_COUNT = 20_000;
+
+    private TemporaryValues() {}
+
+    /** Tries NULL, and then random values, until the local constraints accept one for each of {@code updates}. */
+    static void writeTemporaryValues(ChangeWriter writer, BoundTable table, List<Change> updates) throws SQLException {
+        List<Change> remaining = updates;
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !remaining.isEmpty(); attempt++) {
+            List<Change> temporary = new ArrayList<>();
+            for (Change update : remaining) {
+                temporary.add(createTemporaryUpdate(table, update, attempt));
+            }
+            writer.writeChanges(table, temporary);
+            remaining = IntStream.range(0, remaining.size())
+                    .filter(index -> !temporary.get(index).needsWrite())
+                    .mapToObj(remaining::get)
+                    .toList();
+        }
+    }
+
+    private static Change createTemporaryUpdate(BoundTable table, Change update, int attempt) {
+        LocalTable local = table.getLocal();
+        List<Column> columns = table.getTable().columns();
+        BitSet changed = update.findChangedColumns(table);
+        table.getTable().keyColumns().forEach(changed::clear);
+        BitSet indexed = new BitSet();
+        changed.stream()
+                .filter(column -> local.indexes().stream()
+                        .anyMatch(index -> index.unique()
+                                && local.findIndex(
+                                                index.columns(),
+                                                columns.get(column).name())
+                                        >= 0))
+                .forEach(indexed::set);
+        // The conflict may be in an expression index or an exclusion constraint, whose columns are unknown.
+        BitSet replaced = indexed.isEmpty() ? changed : indexed;
+        RandomGenerator random = new SplittableRandom(Hashing.addLong(Hashing.hashBytes(update.getImage()), attempt));
+        Row stored = table.parseImage(update.getStoredImage());
+        RowWriter image = new RowWriter(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            if (!replaced.get(index) || stored.isNull(index)) {
+                image.addValue(stored, index);
+            } else if (attempt == 0 && !local.getColumn(column.name()).notNull()) {
+                image.addNull();
+            } else if (column.kind().isLong()) {
+                image.addLong(generateLong(column, stored.getLong(index), attempt, random));
+            } else {
+                image.addString(generateText(stored.getString(index), attempt, random));
+            }
+        }
+        Change temporary = new Change(update.table, update.key, image.finishRow());
+        temporary.storedImage = update.storedImage;
+        return temporary;
+    }
+
+    /** Starts far from {@code stored}, where no row is likely to move to, and comes closer to satisfy range checks. */
+    private static long generateLong(Column column, long stored, int attempt, RandomGenerator random) {
+        long bound = 1L << Math.max(2, (column.kind() == ValueKind.INTEGER ? 30 : 20) - 4 * (attempt / 2));
+        long distance = random.nextLong(bound / 2, bound);
+        long value = attempt % 2 == 0 ? stored + distance : stored - distance;
+        return switch (column.kind()) {
+            case BOOLEAN -> 1 - stored;
+            case TIME -> Math.floorMod(value, TimeUnit.DAYS.toMicros(1));
+            case INTEGER, REAL, DOUBLE -> value;
+            default -> stored <= Long.MIN_VALUE / 2 || stored >= Long.MAX_VALUE / 2 ? distance : value;
+        };
+    }
+
+    /** Keeps the length. Later attempts also keep the class of each character, which types and format checks demand. */
+    private static String generateText(String stored, int attempt, RandomGenerator random) {
+        if (attempt < 2 || stored.isEmpty()) {
+            int[] codePoints = random.ints(
+                            Math.max(1, stored.codePointCount(0, stored.length())),
+                            FIRST_IDEOGRAPH,
+                            FIRST_IDEOGRAPH + IDEOGRAPH_COUNT)
+                    .toArray();
+            return new String(codePoints, 0, codePoints.length);
+        }
+        char[] characters = stored.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            for (String range : List.of("09", "af", "gz", "AF", "GZ")) {
+                if (characters[index] >= range.charAt(0) && characters[index] <= range.charAt(1)) {
+                    characters[index] = (char) random.nextInt(range.charAt(0), range.charAt(1) + 1);
+                }
+            }
+        }
+        return new String(characters);
+    }
+}

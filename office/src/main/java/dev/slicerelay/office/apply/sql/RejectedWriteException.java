@@ -1,0 +1,10 @@
+package dev.slicerelay.office.apply.sql;
+
+import java.sql.SQLException;
+
+/** A write that the database accepted, but that a check found to be ignored, altered or invalid. */
+public final class RejectedWriteException extends SQLException {
+    public RejectedWriteException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,123 @@
+package dev.slicerelay.office.apply.sql;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.core.CoreStatement;
+
+/** A JDBC connection with a bounded cache of prepared statements. Not thread-safe. */
+public final class SqlSession implements AutoCloseable {
+    private static final int MAX_CACHED_STATEMENTS = 192;
+    private static final int FETCH_SIZE = 1000;
+
+    private final Connection connection;
+    private final LinkedHashMap<String, PreparedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Converts the current row of a result. */
+    @FunctionalInterface
+    public interface RowMapper<T> {
+        T mapRow(ResultSet result) throws SQLException;
+    }
+
+    /** A consumer that uses a database. */
+    @FunctionalInterface
+    public interface SqlConsumer<T> {
+        void accept(T value) throws SQLException;
+    }
+
+    /** An action that uses a database. */
+    @FunctionalInterface
+    public interface SqlAction {
+        void run() throws SQLException;
+    }
+
+    public SqlSession(Connection connection) {
+        this.connection = connection;
+    }
+
+    public Connection getConnection() {
+        return connection;
+    }
+
+    /** Returns a cached statement, which the caller must not close. */
+    public PreparedStatement prepareStatement(String sql) throws SQLException {
+        PreparedStatement statement = statements.get(sql);
+        // The SQLite driver finalizes a statement after most errors, and isClosed does not show that.
+        if (statement == null || (statement instanceof CoreStatement sqlite && sqlite.pointer.isClosed())) {
+            statement = connection.prepareStatement(sql);
+            statements.put(sql, statement);
+            if (statements.size() > MAX_CACHED_STATEMENTS) {
+                statements.pollFirstEntry().getValue().close();
+            }
+        }
+        return statement;
+    }
+
+    /** Executes {@code sql} without caching it. */
+    public void executeSql(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Executes the statements of a resource, which blank lines separate. */
+    public void executeScript(String resource) throws SQLException {
+        for (String sql : SqlText.loadResource(resource).split(";\\R\\R", -1)) {
+            executeSql(sql);
+        }
+    }
+
+    public int executeUpdate(String sql, @Nullable Object... parameters) throws SQLException {
+        return bindParameters(sql, parameters).executeUpdate();
+    }
+
+    public <T> List<T> queryList(String sql, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
+        List<T> rows = new ArrayList<>();
+        try (ResultSet result = bindParameters(sql, parameters).executeQuery()) {
+            while (result.next()) {
+                rows.add(mapper.mapRow(result));
+            }
+        }
+        return rows;
+    }
+
+    public long queryLong(String sql, @Nullable Object... parameters) throws SQLException {
+        return queryList(sql, result -> result.getLong(1), parameters).getFirst();
+    }
+
+    public boolean hasRows(String sql, @Nullable Object... parameters) throws SQLException {
+        return !queryList(sql + " LIMIT 1", result -> true, parameters).isEmpty();
+    }
+
+    /** Streams a result of any size. */
+    public void scanRows(String sql, SqlConsumer<ResultSet> consumer) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setFetchSize(FETCH_SIZE);
+            try (ResultSet result = statement.executeQuery(sql)) {
+                while (result.next()) {
+                    consumer.accept(result);
+                }
+            }
+        }
+    }
+
+    /** Returns the cached statement for {@code sql} with {@code parameters} set. */
+    public PreparedStatement bindParameters(String sql, @Nullable Object... parameters) throws SQLException {
+        PreparedStatement statement = prepareStatement(sql);
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+        return statement;
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

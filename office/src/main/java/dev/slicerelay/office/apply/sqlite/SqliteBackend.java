@@ -1,0 +1,142 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.Backend;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.sqlite.JDBC;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteOpenMode;
+
+/** A SQLite file, and the lock that keeps a second office process from using it. */
+public final class SqliteBackend implements Backend {
+    /** A live delivery writes a page per row. This halves its bytes, and 1,024 would slow large deliveries by a third. */
+    private static final int PAGE_BYTES = 2048;
+
+    private static final int BUSY_TIMEOUT_MILLIS = 5000;
+    /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
+    private static final int WRITER_CACHE_KIB = 1024;
+
+    private static final int READER_CACHE_KIB = 256;
+
+    /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */
+    private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+    private final Surrogates surrogates = new Surrogates();
+    private final Path file;
+    private final FileChannel lockChannel;
+
+    public SqliteBackend(Path path) {
+        try {
+            Path directory = requireNonNull(path.toAbsolutePath().getParent());
+            if (Files.isDirectory(path)) {
+                throw new ConfigurationException("office database " + path + " is a directory; name a SQLite file");
+            }
+            Files.createDirectories(directory);
+            file = Files.exists(path)
+                    ? path.toRealPath()
+                    : directory.toRealPath().resolve(path.getFileName());
+            lockChannel = acquireLock(file);
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot open office database " + path + ": " + e, e);
+        }
+    }
+
+    private static FileChannel acquireLock(Path file) throws IOException {
+        if (LOCKED_FILES.add(file)) {
+            boolean locked = false;
+            try {
+                FileChannel channel =
+                        FileChannel.open(Path.of(file + "-lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                locked = channel.tryLock() != null;
+                if (locked) {
+                    return channel;
+                }
+                channel.close();
+            } finally {
+                if (!locked) {
+                    LOCKED_FILES.remove(file);
+                }
+            }
+        }
+        throw new ConfigurationException("another office process is using the database " + file);
+    }
+
+    /** Opens a connection whose transactions are controlled by SQL statements alone. */
+    public static SqlSession openSession(String location, String... setupStatements) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+        config.setGetGeneratedKeys(false);
+        config.setOpenMode(SQLiteOpenMode.NOMUTEX);
+        SqlSession session = new SqlSession(JDBC.createConnection(JDBC.PREFIX + location, config.toProperties()));
+        try {
+            // In auto-commit mode the driver tries BEGIN and COMMIT after every statement.
+            session.getConnection().setAutoCommit(false);
+            session.executeSql("COMMIT");
+            for (String sql : setupStatements) {
+                session.executeSql(sql);
+            }
+            return session;
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Dialect openWriter() throws SQLException {
+        String location = file.toUri().toString();
+        try {
+            SqlSession session = openSession(
+                    location,
+                    "PRAGMA page_size = " + PAGE_BYTES,
+                    "PRAGMA journal_mode = WAL",
+                    "PRAGMA synchronous = FULL",
+                    "PRAGMA fullfsync = ON",
+                    "PRAGMA foreign_keys = ON",
+                    "PRAGMA wal_autocheckpoint = 0",
+                    "PRAGMA journal_size_limit = " + WalCheckpointer.THRESHOLD_BYTES * 5 / 4,
+                    "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
+            return new SqliteDialect(session, surrogates, new WalCheckpointer(location, session));
+        } catch (SQLException e) {
+            if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
+                throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public Dialect openReader() throws SQLException {
+        SqlSession session = openSession(
+                file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
+        return new SqliteDialect(session, surrogates, null);
+    }
+
+    @Override
+    public void close() {
+        if (!lockChannel.isOpen()) {
+            return;
+        }
+        try {
+            lockChannel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            LOCKED_FILES.remove(file);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.nio.charset.Charset;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+/** Transactions and errors of a SQLite office database. */
+public final class SqliteDialect implements Dialect {
+    private static final Pattern TRIGGER_ROLLBACK =
+            Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
+    private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
+
+    private final SqlSession session;
+    private final SqliteRowStatements rowStatements;
+    private final @Nullable WalCheckpointer checkpointer;
+    private long dataVersion;
+    private boolean enforcingForeignKeys = true;
+    private List<Trigger> triggersToRestore = List.of();
+
+    private record Trigger(String name, String definition) {}
+
+    SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable WalCheckpointer checkpointer)
+            throws SQLException {
+        this.session = session;
+        this.checkpointer = checkpointer;
+        Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
+                .getFirst();
+        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding));
+        dataVersion = session.queryLong("PRAGMA data_version");
+    }
+
+    @Override
+    public SqlSession getSession() {
+        return session;
+    }
+
+    @Override
+    public RowStatements getRowStatements() {
+        return rowStatements;
+    }
+
+    @Override
+    public SchemaStatements getSchemaStatements() {
+        return new SqliteSchemaStatements(this);
+    }
+
+    @Override
+    public TableName getTableName(Table table) {
+        return new TableName("", table.getDisplayName());
+    }
+
+    @Override
+    public boolean hasStateTable() throws SQLException {
+        return session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = '_slicerelay_state'");
+    }
+
+    @Override
+    public LocalCatalog readCatalog() throws SQLException {
+        return new LocalCatalog(session, "sqlite", String.CASE_INSENSITIVE_ORDER);
+    }
+
+    @Override
+    public long readCatalogVersion() throws SQLException {
+        return session.queryLong("PRAGMA schema_version");
+    }
+
+    @Override
+    public boolean hasConcurrentWriters() {
+        return false;
+    }
+
+    @Override
+    public boolean pollExternalWrites() throws SQLException {
+        long previous = dataVersion;
+        dataVersion = session.queryLong("PRAGMA data_version");
+        return dataVersion != previous;
+    }
+
+    /** SQLite only counts deferred violations, and decrements the count when an older orphan is deleted or repaired. */
+    @Override
+    public boolean canMaskViolations() {
+        return true;
+    }
+
+    /**
+     * A merge of the two indexes eliminates the values that are identical at both ends. Only the others are looked up, with
+     * the parent's affinity and collation as in SQLite's own check. The LIMIT keeps the ORDER BY that selects the merge.
+     */
+    @Override
+    public boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
+        List<String> columns =
+                key.childColumns().stream().map(SqlText::quoteName).toList();
+        return session.hasRows("SELECT 1 FROM (SELECT "
+                + SqlText.joinEach(columns, ", ", column -> column + " COLLATE BINARY AS " + column)
+                + " FROM " + key.child().toSql() + " WHERE "
+                + SqlText.joinEach(columns, " AND ", column -> column + " NOTNULL")
+                + " EXCEPT SELECT " + SqlText.quoteNames(key.parentColumns()) + " FROM "
+                + key.parent().toSql()
+                + " ORDER BY " + String.join(", ", columns) + " LIMIT -1) c WHERE NOT EXISTS (SELECT 1 FROM "
+                + key.parent().toSql() + " p WHERE " + key.formatJoin("+c") + ")");
+    }
+
+    /** The statements of a trigger may depend on foreign key actions. */
+    @Override
+    public boolean allowsBulkMode() throws SQLException {
+        return !session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'trigger'");
+    }
+
+    private long countOrphans(TableName table) throws SQLException {
+        return session.queryLong("SELECT count(*) FROM pragma_foreign_key_check(?)", table.name());
+    }
+
+    @Override
+    public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
+        requireNonNull(checkpointer).completePassIfDue();
+        // The setting cannot change inside a transaction.
+        if (enforcingForeignKeys == suspendForeignKeys) {
+            session.executeSql("PRAGMA foreign_keys = " + !suspendForeignKeys);
+            enforcingForeignKeys = !suspendForeignKeys;
+        }
+        triggersToRestore = List.of();
+        rowStatements.setAlwaysAborting(false);
+        session.executeUpdate("BEGIN IMMEDIATE");
+    }
+
+    @Override
+    public void deferForeignKeys() throws SQLException {
+        session.executeSql("PRAGMA defer_foreign_keys = ON");
+    }
+
+    /**
+     * RAISE(ROLLBACK) ends the transaction, so n refusals would cost n restarts. Until the commit, such triggers are
+     * replaced by copies that raise ABORT; no other connection can see the copies.
+     */
+    @Override
+    public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
+        List<Trigger> triggers = session.queryList(
+                "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' ORDER BY rowid",
+                result -> new Trigger(result.getString(1), result.getString(2)));
+        if (triggers.stream()
+                .anyMatch(trigger ->
+                        TRIGGER_ROLLBACK.matcher(trigger.definition()).find())) {
+            recreateTriggers(
+                    triggers, definition -> TRIGGER_ROLLBACK.matcher(definition).replaceAll("$1ABORT"));
+            triggersToRestore = triggers;
+        }
+        rowStatements.setAlwaysAborting(
+                session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'"));
+        Map<TableName, Long> initialCounts = new HashMap<>();
+        for (TableName table : schema.getTablesWithUncheckedKeys()) {
+            initialCounts.put(table, countOrphans(table));
+        }
+        return () -> {
+            for (Map.Entry<TableName, Long> initial : initialCounts.entrySet()) {
+                if (countOrphans(initial.getKey()) > initial.getValue()) {
+                    throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + initial.getKey());
+                }
+            }
+        };
+    }
+
+    /** Recreates every trigger, because the order of creation is the order of firing. */
+    private void recreateTriggers(List<Trigger> triggers, UnaryOperator<String> edit) throws SQLException {
+        for (Trigger trigger : triggers) {
+            session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.name()));
+            session.executeSql(edit.apply(trigger.definition()));
+        }
+    }
+
+    @Override
+    public void commitTransaction() throws SQLException {
+        recreateTriggers(triggersToRestore, UnaryOperator.identity());
+        session.executeUpdate("COMMIT");
+        requireNonNull(checkpointer).startPassIfDue();
+    }
+
+    @Override
+    public void rollbackTransaction() throws SQLException {
+        rollbackSession(session);
+    }
+
+    /** An error may have ended the transaction already. SAVEPOINT then opens one, so that ROLLBACK always succeeds. */
+    public static void rollbackSession(SqlSession session) throws SQLException {
+        session.executeSql("SAVEPOINT _slicerelay");
+        session.executeSql("ROLLBACK");
+    }
+
+    @Override
+    public long markRowChanges() throws SQLException {
+        return ((SQLiteConnection) session.getConnection()).getDatabase().total_changes();
+    }
+
+    @Override
+    public boolean isUnchangedSince(long mark) throws SQLException {
+        return markRowChanges() == mark;
+    }
+
+    /** A single refused row usually needs no rollback, which after DDL in the transaction reparses the whole schema. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return 1;
+    }
+
+    @Override
+    public ErrorClass classifyDriverError(SQLException error) {
+        if (!(error instanceof SQLiteException sqliteError)) {
+            return ErrorClass.TRANSIENT;
+        }
+        return switch (sqliteError.getResultCode()) {
+            case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY -> ErrorClass.CONFLICT;
+            default ->
+                switch (SQLiteErrorCode.getErrorCode(error.getErrorCode())) {
+                    // SQLITE_ERROR includes the run-time errors of triggers and expressions, such as malformed JSON.
+                    case SQLITE_CONSTRAINT, SQLITE_MISMATCH, SQLITE_TOOBIG, SQLITE_ERROR -> ErrorClass.REFUSAL;
+                    default -> ErrorClass.TRANSIENT;
+                };
+        };
+    }
+
+    @Override
+    public String describeError(SQLException error) {
+        return DRIVER_MESSAGE.matcher(String.valueOf(error.getMessage())).replaceFirst("$1");
+    }
+
+    @Override
+    public void close() throws SQLException {
+        if (checkpointer != null) {
+            checkpointer.close();
+        }
+        session.close();
+    }
+}

@@ -1,0 +1,203 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * SQLite's DDL. What ALTER TABLE cannot do follows the two procedures in its documentation: a change that leaves the
+ * stored records valid edits the table's definition, and any other change rebuilds the table.
+ */
+final class SqliteSchemaStatements extends SchemaStatements {
+    private static final TableName REBUILT_TABLE = new TableName("", SqlText.OWN_PREFIX + "rebuilt");
+
+    SqliteSchemaStatements(Dialect dialect) {
+        super(dialect);
+    }
+
+    @Override
+    public String getColumnType(Column column) {
+        return SqliteValueCodec.getDeclaredType(column);
+    }
+
+    @Override
+    public void createTable(Table table) throws SQLException {
+        session.executeSql(formatCreateTable(table) + (hasRowidKey(table) ? "" : " WITHOUT ROWID"));
+    }
+
+    private boolean hasRowidKey(Table table) {
+        List<Column> key = table.getColumns(table.keyColumns());
+        return key.size() == 1 && getColumnType(key.getFirst()).equals("INTEGER");
+    }
+
+    @Override
+    public void renameTable(TableName from, TableName to) throws SQLException {
+        alterTable(from, "RENAME TO " + to.toSql());
+    }
+
+    @Override
+    public boolean needsRetype(Column from, Column to) {
+        return from.kind() != to.kind() || from.scale() > to.scale();
+    }
+
+    /** Accepts the conversions whose result is always a valid stored value of the new kind. */
+    @Override
+    public boolean canConvert(TableName table, Column from, Column to) {
+        return switch (to.kind()) {
+            case TEXT, PADDED_TEXT -> from.kind() != ValueKind.BYTES;
+            case NUMERIC -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.DECIMAL;
+            case DECIMAL, INTEGER -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.BOOLEAN;
+            default -> false;
+        };
+    }
+
+    @Override
+    public String formatConversion(String columnName, Column to) {
+        return "CAST(" + SqlText.quoteName(columnName) + (to.kind().isLong() ? " AS INTEGER)" : " AS TEXT)");
+    }
+
+    @Override
+    public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.setColumnType(column.name(), getColumnType(column));
+        rebuildTable(
+                table, definition, name -> name.equalsIgnoreCase(column.name()) ? expression : SqlText.quoteName(name));
+    }
+
+    @Override
+    public void dropPrimaryKey(TableName table) throws SQLException {
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.removePrimaryKey();
+        rebuildTable(table, definition, SqlText::quoteName);
+    }
+
+    @Override
+    public void addPrimaryKey(Table table) throws SQLException {
+        SqliteTableDefinition definition = readDefinition(dialect.getTableName(table));
+        definition.addConstraint(formatPrimaryKey(table));
+        definition.setWithoutRowid(!hasRowidKey(table));
+        rebuildTable(dialect.getTableName(table), definition, SqlText::quoteName);
+    }
+
+    /** SQLite compares by the parent's affinity and collation, which is not PostgreSQL's equality for two pairs. */
+    @Override
+    public boolean canDeclareForeignKey(Column child, Column parent) {
+        return !(child.kind() == ValueKind.PADDED_TEXT && parent.kind() == ValueKind.TEXT)
+                && !(child.kind() == ValueKind.DECIMAL && parent.kind() == ValueKind.NUMERIC);
+    }
+
+    @Override
+    public List<String> readOwnForeignKeyNames(TableName table) throws SQLException {
+        return readDefinition(table).getOwnForeignKeyNames();
+    }
+
+    @Override
+    public void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
+        Map<TableName, SqliteTableDefinition> definitions = new LinkedHashMap<>();
+        for (NewForeignKeys keys : additions) {
+            SqliteTableDefinition definition = readDefinition(keys.table());
+            keys.definitions().forEach(definition::addConstraint);
+            definitions.put(keys.table(), definition);
+        }
+        writeDefinitions(definitions);
+        LocalCatalog catalog = dialect.readCatalog();
+        for (NewForeignKeys keys : additions) {
+            for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(keys.table())) {
+                if (keys.validate() && dialect.hasUndetectedOrphan(key)) {
+                    throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + keys.table());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void dropForeignKey(TableName table, String name) throws SQLException {
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.removeConstraint(name);
+        writeDefinitions(Map.of(table, definition));
+    }
+
+    /** Drops the indexes of the column first, as PostgreSQL does. */
+    @Override
+    public void dropColumn(TableName table, String columnName) throws SQLException {
+        String sql =
+                "SELECT DISTINCT i.name FROM pragma_index_list(?) i, pragma_index_info(i.name) c WHERE i.origin = 'c' AND c.name = ?";
+        for (String index : session.queryList(sql, result -> result.getString(1), table.name(), columnName)) {
+            session.executeSql("DROP INDEX " + SqlText.quoteName(index));
+        }
+        super.dropColumn(table, columnName);
+    }
+
+    @Override
+    public void watchWrites(TableName table) {
+        // PRAGMA data_version covers the whole file.
+    }
+
+    @Override
+    public void finishWrites() {
+        // SQLite allows DDL while deferred checks are outstanding.
+    }
+
+    private SqliteTableDefinition readDefinition(TableName table) throws SQLException {
+        return session.queryList(
+                        "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                        result -> new SqliteTableDefinition(result.getString(1)),
+                        table.name())
+                .getFirst();
+    }
+
+    private void writeDefinitions(Map<TableName, SqliteTableDefinition> definitions) throws SQLException {
+        long version = dialect.readCatalogVersion();
+        session.executeSql("PRAGMA writable_schema = ON");
+        try {
+            for (Map.Entry<TableName, SqliteTableDefinition> entry : definitions.entrySet()) {
+                // Compiling the statement proves that the edited text is valid before it is stored.
+                session.getConnection()
+                        .prepareStatement(entry.getValue().formatStatement(REBUILT_TABLE))
+                        .close();
+                session.executeUpdate(
+                        "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+                        entry.getValue().formatStatement(entry.getKey()),
+                        entry.getKey().name());
+            }
+            session.executeSql("PRAGMA schema_version = " + (version + 1));
+        } finally {
+            session.executeSql("PRAGMA writable_schema = RESET");
+        }
+    }
+
+    private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
+            throws SQLException {
+        List<String> indexesAndTriggers = session.queryList(
+                "SELECT sql FROM sqlite_schema WHERE type <> 'table' AND tbl_name = ? COLLATE NOCASE AND sql NOTNULL ORDER BY rowid",
+                result -> result.getString(1),
+                table.name());
+        List<String> columns =
+                session.queryList("SELECT name FROM pragma_table_info(?)", result -> result.getString(1), table.name());
+        session.executeSql(definition.formatStatement(REBUILT_TABLE));
+        session.executeSql("INSERT OR ABORT INTO " + REBUILT_TABLE.toSql() + " (" + SqlText.quoteNames(columns)
+                + ") SELECT " + SqlText.joinEach(columns, ", ", expressionOf) + " FROM " + table.toSql());
+        session.executeSql("DROP TABLE " + table.toSql());
+        // The legacy rename does not fail on the views and triggers that name the table that was just dropped.
+        session.executeSql("PRAGMA legacy_alter_table = ON");
+        try {
+            renameTable(REBUILT_TABLE, table);
+        } finally {
+            session.executeSql("PRAGMA legacy_alter_table = OFF");
+        }
+        for (String sql : indexesAndTriggers) {
+            session.executeSql(sql);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Edits a SQLite CREATE TABLE statement, and keeps every column and constraint that an edit does not name. */
+final class SqliteTableDefinition {
+    /** A token with its leading white space: a comment, a quoted name or string, a word, or one other character. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?s)\\s*(?:--[^\\n]*|/\\*.*?\\*/|(?:\"[^\"]*\")+|(?:'[^']*')+|(?:`[^`]*`)+|\\[[^]]*]|[\\w$\\P{ASCII}]+|\\S)");
+
+    private static final Set<String> COLUMN_CONSTRAINT_KEYWORDS = Set.of(
+            "CONSTRAINT",
+            "PRIMARY",
+            "NOT",
+            "NULL",
+            "UNIQUE",
+            "CHECK",
+            "DEFAULT",
+            "COLLATE",
+            "REFERENCES",
+            "GENERATED",
+            "AS");
+    private static final Set<String> PRIMARY_KEY_KEYWORDS = Set.of(
+            "PRIMARY",
+            "KEY",
+            "ASC",
+            "DESC",
+            "ON",
+            "CONFLICT",
+            "ROLLBACK",
+            "ABORT",
+            "FAIL",
+            "IGNORE",
+            "REPLACE",
+            "AUTOINCREMENT");
+
+    /** The tokens of each column definition and table constraint. */
+    private final List<List<String>> elements = new ArrayList<>();
+
+    private boolean strict;
+    private boolean withoutRowid;
+
+    SqliteTableDefinition(String statement) {
+        int depth = 0;
+        for (String token : splitTokens(statement)) {
+            String keyword = toKeyword(token);
+            if (keyword.equals(")")) {
+                depth--;
+            }
+            if (keyword.equals(depth == 0 ? "(" : ",") && depth <= 1) {
+                elements.add(new ArrayList<>());
+            } else if (depth > 0) {
+                elements.getLast().add(token);
+            } else if (!elements.isEmpty()) {
+                strict |= keyword.equals("STRICT");
+                withoutRowid |= keyword.equals("ROWID");
+            }
+            if (keyword.equals("(")) {
+                depth++;
+            }
+        }
+    }
+
+    String formatStatement(TableName name) {
+        StringJoiner options = new StringJoiner(",");
+        if (withoutRowid) {
+            options.add(" WITHOUT ROWID");
+        }
+        if (strict) {
+            options.add(" STRICT");
+        }
+        return "CREATE TABLE " + name.toSql() + " (\n  "
+                + SqlText.joinEach(
+                        elements, ",\n  ", tokens -> String.join("", tokens).strip()) + "\n)" + options;
+    }
+
+    void setWithoutRowid(boolean value) {
+        withoutRowid = value;
+    }
+
+    void addConstraint(String definition) {
+        elements.add(splitTokens(definition));
+    }
+
+    void removeConstraint(String name) {
+        elements.removeIf(tokens -> findKeyword(tokens, "CONSTRAINT") == 0
+                && unquoteName(tokens.get(1)).equals(name));
+    }
+
+    List<String> getOwnForeignKeyNames() {
+        return elements.stream()
+                .filter(tokens -> findKeyword(tokens, "FOREIGN") == 2)
+                .map(tokens -> unquoteName(tokens.get(1)))
+                .filter(name -> name.startsWith(SqlText.OWN_PREFIX))
+                .toList();
+    }
+
+    void removePrimaryKey() {
+        withoutRowid = false;
+        for (List<String> tokens : elements) {
+            int start = findKeyword(tokens, "PRIMARY");
+            if (start < 0) {
+                continue;
+            }
+            int end = start;
+            while (end < tokens.size() && PRIMARY_KEY_KEYWORDS.contains(toKeyword(tokens.get(end)))) {
+                end++;
+            }
+            if (start >= 2 && toKeyword(tokens.get(start - 2)).equals("CONSTRAINT")) {
+                start -= 2;
+            }
+            tokens.subList(start, start == 0 ? tokens.size() : end).clear();
+        }
+        elements.removeIf(List::isEmpty);
+    }
+
+    void setColumnType(String columnName, String type) {
+        List<String> tokens = elements.stream()
+                .filter(element -> unquoteName(element.getFirst()).equalsIgnoreCase(columnName))
+                .findFirst()
+                .orElseThrow();
+        int collation = findKeyword(tokens, "COLLATE");
+        if (collation > 0 && toKeyword(tokens.get(collation + 1)).equals("RTRIM")) {
+            tokens.subList(collation, collation + 2).clear();
+        }
+        while (tokens.size() > 1 && !COLUMN_CONSTRAINT_KEYWORDS.contains(toKeyword(tokens.get(1)))) {
+            tokens.remove(1);
+        }
+        tokens.add(1, " " + (strict && (type.isEmpty() || type.equals("NUMERIC")) ? "ANY" : type) + " ");
+    }
+
+    /** Returns the tokens without comments. */
+    private static List<String> splitTokens(String sql) {
+        List<String> tokens = new ArrayList<>();
+        String separator = "";
+        for (String token : TOKEN.matcher(sql).results().map(MatchResult::group).toList()) {
+            boolean isComment = token.strip().startsWith("--") || token.strip().startsWith("/*");
+            if (!isComment) {
+                tokens.add(separator + token);
+            }
+            separator = isComment ? " " : "";
+        }
+        return tokens;
+    }
+
+    private static int findKeyword(List<String> tokens, String keyword) {
+        return tokens.stream().map(SqliteTableDefinition::toKeyword).toList().indexOf(keyword);
+    }
+
+    private static String toKeyword(String token) {
+        return token.strip().toUpperCase(Locale.ROOT);
+    }
+
+    private static String unquoteName(String token) {
+        String name = token.strip();
+        String quote = name.substring(0, 1);
+        return "\"'`[".contains(quote) ? name.substring(1, name.length() - 1).replace(quote + quote, quote) : name;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.ValueKind;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Dates and timestamps as SQLite stores them: {@code 2024-02-29} and {@code 2024-02-29T12:00:00.500000}, followed by
+ * {@code Z} if the type has a time zone. The fixed width makes text order equal time order, and lets an update overwrite
+ * a record in place. Times, and values outside the years 1 to 9999, keep PostgreSQL's form. Not thread-safe.
+ */
+final class SqliteTemporalText {
+    private static final long EPOCH_DAY = LocalDate.of(2000, 1, 1).toEpochDay();
+    private static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay() - EPOCH_DAY;
+    private static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay() - EPOCH_DAY;
+    private static final int MICROS_PER_SECOND = 1_000_000;
+    private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+    private static final int DATE_LENGTH = "2000-01-01".length();
+    private static final int CACHED_DATE_COUNT = 4096;
+
+    private final byte[] text = "2000-01-01T00:00:00.000000Z".getBytes(US_ASCII);
+    /** A direct-mapped cache. Days count from 1, so that 0 marks an empty slot. */
+    private final int[] cachedDays = new int[CACHED_DATE_COUNT];
+
+    private final byte[] cachedDates = new byte[CACHED_DATE_COUNT * DATE_LENGTH];
+
+    String formatValue(Column column, long value) {
+        ValueKind kind = column.kind();
+        long day = kind == ValueKind.DATE ? value : Math.floorDiv(value, MICROS_PER_DAY);
+        if (kind == ValueKind.TIME || day < MIN_DAY || day > MAX_DAY) {
+            ByteWriter output = new ByteWriter();
+            PostgresText.writeLong(column, value, output);
+            return new String(output.getArray(), 0, output.size(), US_ASCII);
+        }
+        int dateOffset = findDateOffset(day);
+        if (kind == ValueKind.DATE) {
+            return new String(cachedDates, dateOffset, DATE_LENGTH, StandardCharsets.ISO_8859_1);
+        }
+        System.arraycopy(cachedDates, dateOffset, text, 0, DATE_LENGTH);
+        writeTimeOfDay(value - day * MICROS_PER_DAY);
+        return new String(
+                text, 0, kind == ValueKind.TIMESTAMPTZ ? text.length : text.length - 1, StandardCharsets.ISO_8859_1);
+    }
+
+    private int findDateOffset(long day) {
+        int dayNumber = (int) (day - MIN_DAY) + 1;
+        int slot = dayNumber & (CACHED_DATE_COUNT - 1);
+        if (cachedDays[slot] != dayNumber) {
+            cachedDays[slot] = dayNumber;
+            byte[] date = LocalDate.ofEpochDay(day + EPOCH_DAY).toString().getBytes(US_ASCII);
+            System.arraycopy(date, 0, cachedDates, slot * DATE_LENGTH, DATE_LENGTH);
+        }
+        return slot * DATE_LENGTH;
+    }
+
+    private void writeTimeOfDay(long micros) {
+        int seconds = (int) (micros / MICROS_PER_SECOND);
+        int minutes = seconds / 60;
+        int hours = minutes / 60;
+        writeTwoDigits(11, hours);
+        writeTwoDigits(14, minutes - hours * 60);
+        writeTwoDigits(17, seconds - minutes * 60);
+        int sixDigits = (int) (micros - (long) seconds * MICROS_PER_SECOND);
+        int fourDigits = sixDigits / 100;
+        int twoDigits = fourDigits / 100;
+        writeTwoDigits(20, twoDigits);
+        writeTwoDigits(22, fourDigits - twoDigits * 100);
+        writeTwoDigits(24, sixDigits - fourDigits * 100);
+    }
+
+    private void writeTwoDigits(int offset, int value) {
+        // Equals value / 10 below 100. The C1 compiler, which offices use, would emit a division.
+        int tens = (value * 103) >>> 10;
+        text[offset] = (byte) ('0' + tens);
+        text[offset + 1] = (byte) ('0' + value - tens * 10);
+    }
+}

@@ -1,0 +1,192 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.Surrogates;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import java.math.BigDecimal;
+import java.nio.charset.Charset;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.core.Codes;
+import org.sqlite.core.CoreStatement;
+import org.sqlite.core.DB;
+
+/** The storage class and form of each {@link ValueKind} in SQLite. */
+final class SqliteValueCodec extends ValueCodec {
+    private static final String NAN = "NaN";
+    private static final Pattern DECLARED_SCALE = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
+    /** The powers of ten that a double holds exactly, so that a division by one is correctly rounded. */
+    private static final double[] POWERS_OF_TEN = IntStream.rangeClosed(0, 22)
+            .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
+            .toArray();
+
+    private final SqliteTemporalText temporalText = new SqliteTemporalText();
+    private final Charset encoding;
+
+    /** {@code encoding} is the text encoding of the database file. */
+    SqliteValueCodec(Surrogates surrogates, Charset encoding) {
+        super(surrogates);
+        this.encoding = encoding;
+    }
+
+    static String getDeclaredType(Column column) {
+        return switch (column.kind()) {
+            case INTEGER, BOOLEAN -> "INTEGER";
+            // REAL affinity stores -0.0 as 0. A column with no declared type keeps every bit.
+            case REAL, DOUBLE -> "";
+            case DECIMAL -> "NUMERIC";
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, NUMERIC, TEXT -> "TEXT";
+            case PADDED_TEXT -> "TEXT COLLATE RTRIM";
+            case BYTES -> "BLOB";
+        };
+    }
+
+    /** Follows "Determination Of Column Affinity" in SQLite's manual. */
+    @Override
+    public boolean isExactType(Column column, String localType) {
+        String type = localType.toUpperCase(Locale.ROOT);
+        boolean isInteger = type.contains("INT");
+        boolean isText = !isInteger && Stream.of("CHAR", "CLOB", "TEXT").anyMatch(type::contains);
+        if (!isInteger && !isText && (type.isEmpty() || type.contains("BLOB"))) {
+            return true;
+        }
+        boolean isReal = !isInteger && Stream.of("REAL", "FLOA", "DOUB").anyMatch(type::contains);
+        return switch (column.kind()) {
+            case INTEGER -> !isText && !isReal;
+            case BOOLEAN, DECIMAL -> !isText;
+            case REAL, DOUBLE -> false;
+            case NUMERIC, TEXT, PADDED_TEXT -> isText;
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, BYTES -> true;
+        };
+    }
+
+    @Override
+    public Object encodeBytes(Column column, Row row, int index) {
+        return column.kind() == ValueKind.BYTES ? row.getBytes(index) : row.getString(index);
+    }
+
+    @Override
+    public Object encodeLong(Column column, long value) {
+        return switch (column.kind()) {
+            case INTEGER, BOOLEAN -> value;
+            case REAL -> encodeDouble(widenFloat(Float.intBitsToFloat((int) value)));
+            case DOUBLE -> encodeDouble(Double.longBitsToDouble(value));
+            case DECIMAL -> encodeDouble(convertDecimal(value, column.scale()));
+            default -> temporalText.formatValue(column, value);
+        };
+    }
+
+    /** SQLite would store a bound NaN as NULL. */
+    private static Object encodeDouble(double value) {
+        return Double.isNaN(value) ? NAN : (Object) value;
+    }
+
+    /** Returns 0.1 for 0.1f, not 0.10000000149, unless rounding twice would yield another float. */
+    private static double widenFloat(float value) {
+        double shortest = Double.parseDouble(Float.toString(value));
+        return (float) shortest == value ? shortest : value;
+    }
+
+    private static double convertDecimal(long unscaled, int scale) {
+        if (unscaled == Long.MIN_VALUE) {
+            return Double.NaN;
+        }
+        return hasExactPower(scale)
+                ? unscaled / POWERS_OF_TEN[scale]
+                : BigDecimal.valueOf(unscaled, scale).doubleValue();
+    }
+
+    private static boolean hasExactPower(int scale) {
+        return scale >= 0 && scale < POWERS_OF_TEN.length;
+    }
+
+    /** Equals {@link ResultSet#getObject}, which is several times slower because it wraps each text in a direct buffer. */
+    @Override
+    public @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
+        int index = resultColumn - 1;
+        CoreStatement query = (CoreStatement) result.getStatement();
+        DB database = query.getDatabase();
+        long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
+        return switch (database.column_type(statement, index)) {
+            case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
+            case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
+            case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);
+            case Codes.SQLITE_BLOB -> database.column_blob(statement, index);
+            default -> null;
+        };
+    }
+
+    @Override
+    public void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
+        requireValid(column, (column.kind() == ValueKind.BYTES) == (value instanceof byte[]));
+        if (value instanceof byte[] bytes) {
+            output.addBytes(bytes, 0, bytes.length);
+        } else if (column.kind().isLong()) {
+            output.addLong(
+                    value instanceof Number number
+                            ? decodeNumber(column, number)
+                            : decodeText(column, value.toString()));
+        } else if (column.kind() == ValueKind.NUMERIC && value instanceof Number number) {
+            requireValid(column, Double.isFinite(number.doubleValue()));
+            BigDecimal decimal = new BigDecimal(number.toString()).stripTrailingZeros();
+            Matcher declared = DECLARED_SCALE.matcher(column.sqlType());
+            int scale = declared.matches() && !isCompared ? Integer.parseInt(declared.group(1)) : 0;
+            output.addString(decimal.setScale(Math.max(scale, decimal.scale())).toPlainString());
+        } else {
+            output.addString(value.toString());
+        }
+    }
+
+    private static long decodeNumber(Column column, Number number) {
+        double value = number.doubleValue();
+        return switch (column.kind()) {
+            case INTEGER, BOOLEAN -> {
+                requireValid(
+                        column, !(number instanceof Double) || (value == Math.rint(value) && Math.abs(value) < 0x1p63));
+                yield number.longValue();
+            }
+            case REAL -> {
+                requireValid(column, (float) value == value || widenFloat((float) value) == value);
+                yield Float.floatToIntBits((float) value);
+            }
+            case DOUBLE -> Double.doubleToLongBits(value);
+            default -> {
+                requireValid(column, column.kind() == ValueKind.DECIMAL && Double.isFinite(value));
+                int scale = column.scale();
+                long unscaled = Math.round(
+                        hasExactPower(scale)
+                                ? value * POWERS_OF_TEN[scale]
+                                : BigDecimal.valueOf(value)
+                                        .scaleByPowerOfTen(scale)
+                                        .doubleValue());
+                requireValid(column, convertDecimal(unscaled, scale) == value);
+                yield unscaled;
+            }
+        };
+    }
+
+    private long decodeText(Column column, String value) {
+        long parsed = PostgresText.parseLong(column, value);
+        // Another spelling of the same value would neither sort nor match as a key like the one that is bound.
+        requireValid(column, encodeLong(column, parsed).toString().equals(value));
+        return parsed;
+    }
+
+    private static void requireValid(Column column, boolean valid) {
+        if (!valid) {
+            throw new MalformedDataException(
+                    "stored value of column " + column.name() + " is not a " + column.sqlType());
+        }
+    }
+}

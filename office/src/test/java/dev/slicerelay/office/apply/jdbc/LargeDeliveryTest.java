@@ -1,0 +1,104 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.protocol.ChunkCodec;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LargeDeliveryTest extends OfficeTestBase {
+    private static final int ROW_COUNT = ChunkCodec.MAX_ROW_COUNT + 200;
+
+    @BeforeEach
+    void createTables() {
+        office.deliverChanges("+kind|1|Fruit|null");
+        office.setLargeDeliveries(true);
+    }
+
+    @Test
+    void movesRowsInAndOutAndKeepsEveryIndex() throws SQLException {
+        office.executeSql("CREATE INDEX local_index ON price (amount DESC)");
+        List<String> indexes = listIndexDefinitions();
+
+        office.deliverChanges(listInserts());
+        assertThat(office.queryRows("SELECT id FROM price WHERE product_id = 7"))
+                .containsExactly("7");
+        office.deliverChanges(listDeletes());
+
+        assertThat(office.queryRows("SELECT id FROM product UNION ALL SELECT id FROM price"))
+                .isEmpty();
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(1);
+        assertThat(listIndexDefinitions()).isEqualTo(indexes);
+    }
+
+    @Test
+    void holdsOrphanAndRetainsReferencedParent() throws SQLException {
+        List<String> indexes = listIndexDefinitions();
+
+        office.deliverChanges(listInserts("+price|-1|-1|1.25", "+label|1|c9"));
+        assertThat(office.listExceptions()).containsExactly("HELD price|-1");
+        office.deliverChanges("-price|-1");
+        office.deliverChanges(listDeletes());
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|9");
+        assertThat(listIndexDefinitions()).isEqualTo(indexes);
+    }
+
+    @Test
+    void parksRefusedRowAndHoldsOnlyItsChild() throws SQLException {
+        office.executeSql("ALTER TABLE product ADD CONSTRAINT not_seven CHECK (id <> 7)");
+
+        office.deliverChanges(listInserts());
+
+        assertThat(office.listExceptions()).containsExactly("PARKED product|7", "HELD price|7");
+        assertThat(office.readEntries().getFirst().reason()).contains("not_seven");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2L * ROW_COUNT - 1);
+    }
+
+    @Test
+    void retainsReferencedValueThatAnUpdateRemoves() {
+        office.deliverChanges("+product|1|a|Apple|1", "+label|1|a");
+
+        office.deliverChanges("~product|1|b|Apple|1");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|1");
+    }
+
+    @Test
+    void enforcesForeignKeysAgainInTheNextDelivery() {
+        office.deliverChanges(listInserts());
+        office.setLargeDeliveries(false);
+
+        office.deliverChanges("-product|1");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|1");
+    }
+
+    private List<String> listIndexDefinitions() throws SQLException {
+        return office.queryRows(
+                engine == TestOffice.Engine.SQLITE
+                        ? "SELECT sql FROM sqlite_schema WHERE type = 'index' ORDER BY 1"
+                        : "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1");
+    }
+
+    private static List<String> listInserts(String... otherChanges) {
+        List<String> changes = new ArrayList<>(List.of(otherChanges));
+        for (int id = 0; id < ROW_COUNT; id++) {
+            changes.add("+product|" + id + "|c" + id + "|p|1");
+            changes.add("+price|" + id + "|" + id + "|1.25");
+        }
+        return changes;
+    }
+
+    private static List<String> listDeletes() {
+        return IntStream.range(0, ROW_COUNT)
+                .boxed()
+                .flatMap(id -> Stream.of("-product|" + id, "-price|" + id))
+                .toList();
+    }
+}

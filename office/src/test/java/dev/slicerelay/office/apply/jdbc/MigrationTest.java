@@ -1,0 +1,179 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Schema;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MigrationTest extends OfficeTestBase {
+    private static final String ITEM = "item: id integer; code text unique; name text";
+    private static final String PART = "part: id integer; item_id integer > item.id";
+    private static final String[] ROWS = {"item|1|a|Apple", "item|2|b|Bean", "part|1|1"};
+
+    @BeforeEach
+    void loadRows() {
+        selectSchema(ITEM, PART);
+        office.reconcileRows(ROWS);
+    }
+
+    @Test
+    void swapsTableAndColumnNamesWithoutResendingRows() throws SQLException {
+        addLocalColumn();
+        selectSchema(
+                "part: number integer; name text unique; code text", "item: id integer; item_id integer > part.number");
+
+        assertThat(office.reconcileRows("part|1|a|Apple", "part|2|b|Bean", "item|1|1"))
+                .isZero();
+        assertThat(office.queryRows("SELECT name, code, shelf FROM part WHERE number = 1"))
+                .containsExactly("a|Apple|s1");
+        office.deliverChanges("+item|2|2", "+item|3|3");
+        assertThat(office.listExceptions()).containsExactly("HELD item|3");
+    }
+
+    @Test
+    void addsAndDropsColumns() throws SQLException {
+        addLocalColumn();
+        office.executeSql("CREATE INDEX by_code ON item (code, name)");
+        selectSchema("item: id integer; name#3 text; size#4 integer required", PART);
+
+        assertThat(office.reconcileRows("item|1|Apple|5", "item|2|Bean|6", "part|1|1"))
+                .isEqualTo(2);
+        assertThat(office.queryRows("SELECT name, shelf, size FROM item WHERE id = 1"))
+                .containsExactly("Apple|s1|5");
+        assertThatThrownBy(() -> office.queryRows("SELECT code FROM item")).hasMessageContaining("code");
+    }
+
+    @Test
+    void clearsExcludedColumnThatALocalViewNeeds() throws SQLException {
+        office.executeSql("CREATE VIEW names AS SELECT name FROM item");
+        selectSchema("item: id integer; code text unique", PART);
+        office.reconcileRows("item|1|a", "item|2|b", "part|1|1");
+        assertThat(office.queryRows("SELECT * FROM names")).containsExactly("null", "null");
+
+        selectSchema(ITEM, PART);
+        assertThat(office.reconcileRows(ROWS)).isEqualTo(2);
+    }
+
+    @Test
+    void retypesColumnsAndKeepsLocalObjects() throws SQLException {
+        addLocalColumn();
+        office.addRefusal("item", "INSERT", "new.code = 'bad'");
+        office.executeSql("CREATE VIEW shelves AS SELECT shelf FROM item");
+        selectSchema("item: id text; code text unique; name bigint", "part: id bigint; item_id text > item.id");
+
+        assertThat(office.reconcileRows("item|1|a|5", "item|2|b|4", "item|x|bad|1", "part|1|1"))
+                .isEqualTo(3);
+        assertThat(office.queryRows("SELECT * FROM shelves")).containsExactlyInAnyOrder("s1", "s2");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|x");
+        assertThatThrownBy(() -> office.executeSql("UPDATE item SET shelf = 'a,(b'"))
+                .isInstanceOf(SQLException.class);
+    }
+
+    @Test
+    void movesKeyToExistingColumn() throws SQLException {
+        addLocalColumn();
+        selectSchema("item: id integer unique; code text key; name text", PART);
+
+        assertThat(office.reconcileRows(ROWS)).isZero();
+        office.deliverChanges("+item|null|c|Corn", "-item|b");
+        assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY code")).containsExactly("1|s1", "null|null");
+    }
+
+    @Test
+    void reloadsTableWithNewKeyColumnOnlyIfNoLocalDataIsLost() throws SQLException {
+        addLocalColumn();
+        selectSchema("item: id integer unique; code text unique; name text; serial bigint key", PART);
+        String[] rows = {"item|1|a|Apple|10", "item|2|b|Bean|20", "part|1|1"};
+        assertThatThrownBy(() -> office.reconcileRows(rows))
+                .hasMessageContainingAll("table item", "local column shelf");
+
+        office.executeSql("UPDATE item SET shelf = NULL");
+
+        assertThat(office.reconcileRows(rows)).isEqualTo(2);
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(3);
+    }
+
+    @Test
+    void droppedConstraintsRefuseNothing() {
+        selectSchema("item: id integer; code text; name text", "part: id integer; item_id integer");
+        office.reconcileRows("item|2|b|Bean", "item|3|b|Beet", "part|1|1");
+        office.deliverChanges("+part|2|9");
+
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void addsUniqueKeyThatOnlyTheNewRowsSatisfy() {
+        office.deliverChanges("~item|2|b|Apple");
+        selectSchema("item: id integer; code text unique; name text unique", PART, "tag: name text > item.name");
+        office.reconcileRows("item|1|a|Apple", "item|2|b|Bean", "tag|Bean");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThatThrownBy(() -> office.executeSql("UPDATE item SET name = 'Bean'"))
+                .isInstanceOf(SQLException.class);
+    }
+
+    @Test
+    void holdsStoredRowsThatViolateANewForeignKey() throws SQLException {
+        selectSchema(
+                "word#3: id text",
+                "item#1: id integer; code text unique > word.id; name text",
+                "part#2: id integer; item_id integer > item.id");
+
+        assertThat(office.reconcileRows("word|b", ROWS[0], ROWS[1], ROWS[2])).isEqualTo(1);
+        assertThat(office.listExceptions()).containsExactly("HELD item|1", "HELD part|1");
+        assertThat(office.queryRows("SELECT id FROM item UNION ALL SELECT id FROM part"))
+                .containsExactly("2");
+
+        office.deliverChanges("+word|a");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(5);
+    }
+
+    @Test
+    void removesTablesExceptRowsThatLocalRowsReference() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE note (item_id integer REFERENCES item ON DELETE CASCADE)", "INSERT INTO note VALUES (2)");
+        selectSchema("other#9: id integer");
+        office.reconcileRows("other|1");
+
+        assertThatThrownBy(() -> office.queryRows("SELECT * FROM part")).hasMessageContaining("part");
+        assertThat(office.queryRows("SELECT id FROM item UNION ALL SELECT * FROM note"))
+                .containsExactly("2", "2");
+    }
+
+    @Test
+    void parksRefusedRowsAgainUnderTheNewSchema() throws SQLException {
+        office.addRefusal("item", "INSERT", "true");
+        office.deliverChanges("+item|3|c|Corn");
+        selectSchema(ITEM + "; size integer", PART);
+        office.reconcileRows("item|1|a|Apple|null", "item|3|c|Corn|7");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|3");
+
+        office.dropRefusal("item", "INSERT");
+        office.retryExceptions();
+
+        assertThat(office.queryRows("SELECT size FROM item WHERE id = 3")).containsExactly("7");
+    }
+
+    @Test
+    void matchesByNameAfterTheSourceWasRestoredFromADump() {
+        Schema renumbered = TestSchemas.parseSchema(
+                "item#2: id#3 integer; code#1 text unique; name#2 text", PART.replace("part", "part#1"));
+        office.setSchema(new Schema(2, renumbered.tables(), renumbered.foreignKeys()));
+
+        assertThat(office.reconcileRows(ROWS)).isZero();
+    }
+
+    private void selectSchema(String... tables) {
+        office.setSchema(TestSchemas.parseSchema(tables));
+    }
+
+    private void addLocalColumn() throws SQLException {
+        office.executeSql(
+                "ALTER TABLE item ADD COLUMN shelf text /* it's, ( */ CHECK (shelf <> 'a,(b')",
+                "UPDATE item SET shelf = 's' || id");
+    }
+}

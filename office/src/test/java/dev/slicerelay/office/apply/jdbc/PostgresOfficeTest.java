@@ -1,0 +1,83 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.OfficeReport;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PostgresOfficeTest {
+    private TestOffice office;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(TestOffice.Engine.POSTGRES, directory);
+    }
+
+    @AfterEach
+    void closeOffice() throws SQLException {
+        office.close();
+    }
+
+    @Test
+    void parksViolationOfDeferredConstraint() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        office.executeSql("ALTER TABLE product ADD CONSTRAINT one_name UNIQUE (name) DEFERRABLE INITIALLY DEFERRED");
+        office.deliverChanges("+product|2|b|Apple|null", "+product|3|c|Corn|null", "+store|1|Main|1", "+staff|1|Ann|1");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED product|2");
+        assertThat(office.readEntries().getFirst().reason()).contains("one_name");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(4);
+    }
+
+    @Test
+    void reportsCycleUntilOneKeyIsDeferrable() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE store (id bigint PRIMARY KEY, name text, manager_id bigint)",
+                "CREATE TABLE staff (id bigint PRIMARY KEY, name text, store_id bigint CONSTRAINT works_at REFERENCES store)",
+                "ALTER TABLE store ADD CONSTRAINT managed_by FOREIGN KEY (manager_id) REFERENCES staff");
+        assertThatThrownBy(office::deliverChanges).hasMessageContainingAll("works_at", "managed_by", "DEFERRABLE");
+
+        office.executeSql("ALTER TABLE staff ALTER CONSTRAINT works_at DEFERRABLE");
+        office.deliverChanges("+store|1|Main|1", "+staff|1|Ann|1");
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+        office.deliverChanges("-store|1", "-staff|1");
+        assertThat(office.getDatabase().getReport().rowCount()).isZero();
+    }
+
+    @Test
+    void parksValuesThatANarrowerTypeRejects() throws SQLException {
+        office.executeSql(
+                "CREATE TYPE fruit AS ENUM ('Apple')",
+                "CREATE TABLE product (id smallint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code varchar(1), name fruit, kind_id int)");
+        office.deliverChanges(
+                "+product|1|a|Apple|null",
+                "+product|70000|b|Apple|null",
+                "+product|3|long|Apple|null",
+                "+product|4|d|Date|null");
+
+        assertThat(office.listExceptions())
+                .containsExactly("PARKED product|70000", "PARKED product|3", "PARKED product|4");
+    }
+
+    @Test
+    void reconnectsAfterLostConnection() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        office.executeSql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+                + " WHERE datname = current_database() AND application_name = 'slicerelay office'");
+
+        assertThatThrownBy(() -> office.deliverChanges("+product|2|b|Bean|null"))
+                .isInstanceOf(OfficeDatabaseException.class);
+        office.deliverChanges("+product|2|b|Bean|null");
+
+        assertThat(office.getDatabase().getReport())
+                .isEqualTo(new OfficeReport(new Position(7, 2, 0), 2, 0, 0, 0, true, ""));
+    }
+}

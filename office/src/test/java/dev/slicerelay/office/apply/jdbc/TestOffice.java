@@ -1,0 +1,262 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.testkit.PostgresServer;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+
+/**
+ * An office database, a second connection that acts as the local application, and a minimal relay.
+ *
+ * <p>A row is written {@code table|value|...} in PostgreSQL's text form, with {@code null} for NULL. A change is a row
+ * after {@code +} (insert) or {@code ~} (update), or a key after {@code -} (delete).
+ */
+final class TestOffice implements AutoCloseable {
+    /** The database product. */
+    enum Engine {
+        SQLITE,
+        POSTGRES
+    }
+
+    private final Engine engine;
+    private final String target;
+    private final Connection application;
+    private OfficeDatabase database;
+    private long expectedRowCount;
+    private Schema schema = TestSchemas.SHOP;
+
+    TestOffice(Engine engine, Path directory) throws SQLException {
+        this.engine = engine;
+        target = engine == Engine.SQLITE
+                ? directory.resolve("office " + UUID.randomUUID() + ".db").toString()
+                : PostgresServer.getShared().createDatabase().jdbcUrl();
+        database = OfficeDatabases.open(target, "A", "source");
+        application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
+    }
+
+    /** Makes the office choose the strategy of a large delivery, whatever the real size. */
+    void setLargeDeliveries(boolean large) {
+        expectedRowCount = large ? 1_000_000 : 0;
+    }
+
+    OfficeDatabase getDatabase() {
+        return database;
+    }
+
+    String getTarget() {
+        return target;
+    }
+
+    void setSchema(Schema newSchema) {
+        schema = newSchema;
+    }
+
+    void restartOffice() {
+        database.close();
+        database = OfficeDatabases.open(target, "A", "source");
+    }
+
+    void deliverChanges(String... changes) {
+        deliverChanges(List.of(changes));
+    }
+
+    void deliverChanges(List<String> changes) {
+        deliverChunks(encodeChanges(changes));
+    }
+
+    void deliverChunks(Iterable<Message.Chunk> chunks) {
+        Position from = database.getReport().position();
+        database.applyDelivery(schema, from, () -> new Position(7, from.horizon() + 1, 0), chunks, expectedRowCount);
+    }
+
+    List<Message.Chunk> encodeChanges(List<String> changes) {
+        Map<ChunkGroup, List<byte[]>> groups = new HashMap<>();
+        for (String change : changes) {
+            Operation operation = Operation.values()["+~-".indexOf(change.charAt(0))];
+            addImage(groups, findTable(change.substring(1)), operation, encodeRow(change.substring(1), operation));
+        }
+        return encodeGroups(groups);
+    }
+
+    /** Delivers the difference between the office's inventory and {@code rows}, and returns its row count. */
+    int reconcileRows(String... rows) {
+        List<Message.Chunk> difference = computeDifference(List.of(rows));
+        deliverChunks(difference);
+        assertThat(computeDifference(List.of(rows)))
+                .as("difference after a reconciliation")
+                .isEmpty();
+        return difference.stream().mapToInt(Message.Chunk::rowCount).sum();
+    }
+
+    List<Message.Chunk> computeDifference(Collection<String> rows) {
+        Map<ChunkGroup, List<byte[]>> groups = new HashMap<>();
+        try (OfficeDatabase.Inspection inspection = database.openInspection(schema)) {
+            for (int index : BoundTable.listIndexes(schema.tables())) {
+                Table table = schema.getTable(index);
+                Map<ByteBuffer, Long> hashes = new HashMap<>();
+                inspection.scanTable(
+                        index,
+                        row -> assertThat(
+                                        hashes.put(ByteBuffer.wrap(RowWriter.encodeKey(table, row)), row.computeHash()))
+                                .isNull());
+                rows.stream().filter(text -> findTable(text) == index).forEach(text -> {
+                    byte[] image = encodeRow(text, Operation.INSERT);
+                    Row row = new RowReader(table.columns()).wrap(image);
+                    Long hash = hashes.remove(ByteBuffer.wrap(RowWriter.encodeKey(table, row)));
+                    if (hash == null || hash != row.computeHash()) {
+                        addImage(groups, index, hash == null ? Operation.INSERT : Operation.UPDATE, image);
+                    }
+                });
+                for (ByteBuffer key : hashes.keySet()) {
+                    byte[] bytes = new byte[key.remaining()];
+                    key.get(0, bytes);
+                    addImage(groups, index, Operation.DELETE, bytes);
+                }
+            }
+        }
+        return encodeGroups(groups);
+    }
+
+    void retryExceptions() {
+        boolean unfinished;
+        do {
+            unfinished = database.retryExceptions();
+        } while (unfinished);
+    }
+
+    List<ExceptionEntry> readEntries() {
+        List<ExceptionEntry> entries = new ArrayList<>();
+        OfficeDatabase.ExceptionPage page = new OfficeDatabase.ExceptionPage(List.of(), 0, false);
+        while (!page.last()) {
+            page = database.readExceptions(page.nextCursor(), 100);
+            entries.addAll(page.entries());
+        }
+        OfficeReport report = database.getReport();
+        assertThat(report.parkedCount() + report.heldCount() + report.retainedCount())
+                .isEqualTo(entries.size());
+        return entries;
+    }
+
+    /** Returns each exception as {@code STATE table|key}. */
+    List<String> listExceptions() {
+        return readEntries().stream()
+                .map(entry -> entry.state() + " " + entry.table() + "|" + String.join("|", entry.key()))
+                .toList();
+    }
+
+    void executeSql(String... statements) throws SQLException {
+        for (String sql : statements) {
+            try (Statement statement = application.createStatement()) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    /** Executes statements with foreign keys off. */
+    void editByHand(String... statements) throws SQLException {
+        executeSql(engine == Engine.SQLITE ? "PRAGMA foreign_keys = OFF" : "SET session_replication_role = replica");
+        executeSql(statements);
+    }
+
+    /** Adds a trigger that refuses {@code event} on {@code table} when {@code condition} holds. */
+    void addRefusal(String table, String event, String condition) throws SQLException {
+        String name = "refuse_" + table + "_" + event;
+        String prefix = "CREATE TRIGGER " + name + " BEFORE " + event + " ON " + table + " FOR EACH ROW ";
+        if (engine == Engine.SQLITE) {
+            executeSql(prefix + "WHEN " + condition + " BEGIN SELECT RAISE(ABORT, 'refused locally'); END");
+        } else {
+            executeSql(
+                    "CREATE FUNCTION " + name + "() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF " + condition
+                            + " THEN RAISE 'refused locally'; END IF; RETURN coalesce(new, old); END $$",
+                    prefix + "EXECUTE FUNCTION " + name + "()");
+        }
+    }
+
+    void dropRefusal(String table, String event) throws SQLException {
+        String name = "refuse_" + table + "_" + event;
+        executeSql(engine == Engine.SQLITE ? "DROP TRIGGER " + name : "DROP FUNCTION " + name + " CASCADE");
+    }
+
+    /** Returns each row of a query as {@code value|...}. */
+    List<String> queryRows(String sql) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Statement statement = application.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            while (result.next()) {
+                StringJoiner row = new StringJoiner("|");
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+        }
+        return rows;
+    }
+
+    private record ChunkGroup(int table, Operation operation) {}
+
+    private static void addImage(Map<ChunkGroup, List<byte[]>> groups, int table, Operation operation, byte[] image) {
+        groups.computeIfAbsent(new ChunkGroup(table, operation), group -> new ArrayList<>())
+                .add(image);
+    }
+
+    private List<Message.Chunk> encodeGroups(Map<ChunkGroup, List<byte[]>> groups) {
+        Comparator<ChunkGroup> order = Comparator.comparingInt(
+                group -> group.operation() == Operation.DELETE ? 1000 - group.table() : group.table());
+        return groups.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(order.thenComparing(ChunkGroup::operation)))
+                .flatMap(group -> group.getValue().stream()
+                        .gather(Gatherers.windowFixed(ChunkCodec.MAX_ROW_COUNT))
+                        .map(images -> ChunkCodec.encodeChunk(
+                                schema, group.getKey().table(), group.getKey().operation(), null, images)))
+                .toList();
+    }
+
+    private int findTable(String row) {
+        return TestSchemas.findTable(schema.tables(), row.substring(0, row.indexOf('|')));
+    }
+
+    private byte[] encodeRow(String row, Operation operation) {
+        String[] values = row.split("\\|", -1);
+        int table = findTable(row);
+        CopyText format = operation == Operation.DELETE
+                ? CopyText.forKeys(schema.getTable(table))
+                : CopyText.forRows(schema, table);
+        return format.parseValues(index -> values[index + 1].equals("null") ? null : values[index + 1]);
+    }
+
+    @Override
+    public void close() throws SQLException {
+        application.close();
+        database.close();
+    }
+}
