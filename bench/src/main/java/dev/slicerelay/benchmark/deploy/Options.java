@@ -17,8 +17,7 @@ import picocli.CommandLine.Parameters;
 /** The command line options that size a benchmark. An absent option takes its value from the profile. */
 @SuppressWarnings("FieldCanBeFinal")
 public final class Options {
-    private static final int CHANGE_RATE_PER_CLIENT = 250;
-    private static final int SINGLE_ROW_CLIENT_FACTOR = 4;
+    private static final int CHANGE_RATE_PER_CLIENT = 60;
 
     @Parameters(index = "0", paramLabel = "PROFILE", description = "One of ${COMPLETION-CANDIDATES}.")
     private Profile profile;
@@ -104,7 +103,7 @@ public final class Options {
             names = "--floors",
             paramLabel = "VARIANT",
             split = ",",
-            defaultValue = "bare,reindexing",
+            defaultValue = "reindexing",
             description = "The floors to measure: bare, reindexing, constrained. Default: ${DEFAULT-VALUE}.")
     private List<FloorVariant> floorVariants;
 
@@ -165,10 +164,7 @@ public final class Options {
 
     public PeakLoad.Settings createLoadSettings(int maximumRowCount) {
         int clientCount = Math.max(8, getChangeRate() / CHANGE_RATE_PER_CLIENT);
-        return new PeakLoad.Settings(
-                getChangeRate(),
-                maximumRowCount,
-                maximumRowCount == 1 ? SINGLE_ROW_CLIENT_FACTOR * clientCount : clientCount);
+        return new PeakLoad.Settings(getChangeRate(), maximumRowCount, clientCount);
     }
 
     public int getProcessOfficeCount() {

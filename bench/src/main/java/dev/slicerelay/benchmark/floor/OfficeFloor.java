@@ -2,10 +2,11 @@ package dev.slicerelay.benchmark.floor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.Interval;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.Parallel;
+import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.testkit.CommandResult;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,7 +29,10 @@ public final class OfficeFloor {
     /** Two threads per core keep the cores busy while some wait for fsync. */
     private static final int THREAD_COUNT = 2 * Parallel.CORE_COUNT;
 
-    private static final String UNTIMED_PRAGMAS = FloorVariant.BARE.getPragmas() + "; PRAGMA synchronous = OFF";
+    private static final String UNTIMED_PRAGMAS =
+            FloorVariant.REINDEXING.getPragmas() + "; PRAGMA synchronous = OFF; PRAGMA journal_mode = OFF";
+    private static final String TIMED_PRAGMAS =
+            "; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 0";
 
     /** The rows that enter or leave one office, parents first. */
     private record Difference(Path file, boolean gains, List<TableRows> tables) {
@@ -41,9 +45,7 @@ public final class OfficeFloor {
                 } else {
                     table.deleteRows(office);
                 }
-                for (String definition : indexDefinitions) {
-                    executeSql(office, definition);
-                }
+                createIndexes(office, indexDefinitions);
             }
             office.commit();
         }
@@ -86,12 +88,15 @@ public final class OfficeFloor {
         List<TableRows> tables = new ArrayList<>();
         try (Connection office = openConnection(file, UNTIMED_PRAGMAS)) {
             for (TableRows table : gains ? closure.reversed() : closure) {
+                // Finding the unreferenced rows of a parent needs the indexes of its children, but not its own.
+                List<String> indexDefinitions = table.dropIndexesIfLarge(office);
                 if (gains) {
                     tables.addFirst(table.deleteUnreferencedRows(office));
                 } else {
                     tables.add(table.findAbsentRows(office));
                     tables.getLast().insertRows(office);
                 }
+                createIndexes(office, indexDefinitions);
             }
             office.commit();
         }
@@ -104,33 +109,34 @@ public final class OfficeFloor {
         }
     }
 
-    private static double timeDifferences(List<Difference> differences, FloorVariant variant) throws Exception {
+    private static Interval timeDifferences(List<Difference> differences, FloorVariant variant) throws Exception {
         // Writeback of the preparation's dirty pages would delay the timed commits.
         CommandResult.run(List.of("sync")).requireSuccess();
-        String pragmas = variant.getPragmas()
-                + "; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 0";
+        String pragmas = variant.getPragmas() + TIMED_PRAGMAS;
         List<Connection> connections =
                 Parallel.map(differences, THREAD_COUNT, difference -> openConnection(difference.file(), pragmas));
         List<Integer> indexes = IntStream.range(0, differences.size()).boxed().toList();
         try {
-            return Figures.measureSeconds(() -> Parallel.forEach(indexes, THREAD_COUNT, index -> {
+            long startMicros = Transaction.readClockMicros();
+            Parallel.forEach(indexes, THREAD_COUNT, index -> {
                 differences
                         .get(index)
                         .writeRows(
                                 connections.get(index), differences.get(index).gains(), variant);
                 executeSql(connections.get(index), "PRAGMA shrink_memory");
-            }));
+            });
+            return Interval.since(startMicros);
         } finally {
             Parallel.forEach(connections, THREAD_COUNT, Connection::close);
         }
     }
 
     private static MachineReport.Floor describeFloor(
-            Move move, FloorVariant variant, double seconds, List<Difference> differences) {
+            Move move, FloorVariant variant, Interval interval, List<Difference> differences) {
         return new MachineReport.Floor(
                 move.list().id(),
                 variant.getLabel(),
-                seconds,
+                interval,
                 differences.stream()
                         .flatMap(difference -> difference.tables().stream())
                         .mapToLong(table -> table.rows().size())
@@ -151,6 +157,12 @@ public final class OfficeFloor {
         executeSql(connection, pragmas);
         connection.setAutoCommit(false);
         return connection;
+    }
+
+    private static void createIndexes(Connection office, List<String> definitions) throws SQLException {
+        for (String definition : definitions) {
+            executeSql(office, definition);
+        }
     }
 
     private static void executeSql(Connection connection, String sql) throws SQLException {

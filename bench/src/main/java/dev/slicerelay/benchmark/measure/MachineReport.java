@@ -22,7 +22,7 @@ public record MachineReport(
         List<Floor> floors) {
     /** The time that bare JDBC loops need for the row writes of one move in this machine's offices. */
     public record Floor(
-            int listId, String variant, double seconds, long rowWriteCount, List<Integer> newProductCounts) {}
+            int listId, String variant, Interval interval, long rowWriteCount, List<Integer> newProductCounts) {}
 
     public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
         String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";

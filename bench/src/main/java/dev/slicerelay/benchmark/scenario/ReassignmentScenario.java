@@ -12,6 +12,7 @@ import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -91,8 +92,8 @@ final class ReassignmentScenario {
                 .streamFloors()
                 .filter(floor -> floor.listId() == move.list().id())
                 .collect(Collectors.groupingBy(MachineReport.Floor::variant))
-                .forEach((variant, floors) ->
-                        figures.withObjectProperty("floors").set(variant, describeFloor(floors, interval)));
+                .forEach((variant, floors) -> figures.withObjectProperty("floors")
+                        .set(variant, describeFloor(observations, floors, interval)));
         return figures;
     }
 
@@ -120,9 +121,13 @@ final class ReassignmentScenario {
     }
 
     /** Machines measure their floors independently, so the slowest one is the floor of all. */
-    private static ObjectNode describeFloor(List<MachineReport.Floor> floors, Interval move) {
-        double seconds =
-                floors.stream().mapToDouble(MachineReport.Floor::seconds).max().orElseThrow();
+    private static ObjectNode describeFloor(
+            Observations observations, List<MachineReport.Floor> floors, Interval move) {
+        Interval slowest = floors.stream()
+                .map(MachineReport.Floor::interval)
+                .max(Comparator.comparingDouble(Interval::toSeconds))
+                .orElseThrow();
+        double seconds = slowest.toSeconds();
         return Figures.createObject()
                 .put("seconds", seconds)
                 .put("ratio", Figures.roundValue(move.toSeconds() / seconds))
@@ -131,6 +136,7 @@ final class ReassignmentScenario {
                         floors.stream()
                                 .mapToLong(MachineReport.Floor::rowWriteCount)
                                 .sum())
+                .<ObjectNode>set("usage", observations.describeUsage(slowest))
                 .set(
                         "newProductsPerGainer",
                         Figures.summarizeValues(floors.stream()
