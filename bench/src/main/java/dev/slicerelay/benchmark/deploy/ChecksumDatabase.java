@@ -1,5 +1,8 @@
 package dev.slicerelay.benchmark.deploy;
 
+import java.util.function.Consumer;
+import dev.slicerelay.model.Row;
+
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -99,7 +102,19 @@ final class ChecksumDatabase implements OfficeDatabase {
 
     @Override
     public Inspection openInspection(Schema inspectedSchema) {
-        throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
+        if (rowCount > 0) {
+            throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
+        }
+        return new EmptyInspection();
+    }
+
+    /** A first load starts by inspecting the empty office. */
+    private static final class EmptyInspection implements Inspection {
+        @Override
+        public void scanTable(int table, Consumer<Row> consumer) {}
+
+        @Override
+        public void close() {}
     }
 
     @Override
