@@ -1,9 +1,7 @@
 package dev.slicerelay.benchmark.deploy;
 
-import java.util.function.Consumer;
-import dev.slicerelay.model.Row;
-
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabase;
@@ -15,6 +13,7 @@ import dev.slicerelay.protocol.RowBlock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
