@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Waits until offices have applied everything that committed before the call. It connects only to the source. */
 public final class OfficeWaiter {
@@ -25,11 +26,18 @@ public final class OfficeWaiter {
     /** An exception list follows its acknowledgement, and callers expect {@code parked list} to be current. */
     private static final Duration EXCEPTION_LIST_TIMEOUT = Duration.ofSeconds(10);
 
+    /** An office that has not returned this long after an interruption does not delay later calls. */
+    private static final Duration MAX_INTERRUPTION_AGE = Duration.ofMinutes(1);
+
     private final Source source;
     private final Position target;
     private final boolean allConnected;
     private final Set<String> awaitedIds;
     private boolean exceptionListsCurrent;
+    private boolean rebuildObserved;
+
+    /** The start of the wait or, if later, the last time at which relays were running but none was ready. */
+    private long connectionStartNanos = System.nanoTime();
 
     /**
      * The progress of a wait.
@@ -47,7 +55,10 @@ public final class OfficeWaiter {
         awaitedIds = new LinkedHashSet<>(officeIds);
     }
 
-    /** Waits for {@code officeIds} or, if it is empty, for each office that is connected at any time during the wait. */
+    /**
+     * Waits for {@code officeIds} or, if it is empty, for each office that is connected at any time during the wait. An
+     * office counts as connected while it recovers from a failure, shutdown or rebuild of its relay.
+     */
     public static Outcome waitForOffices(
             Source source, List<String> officeIds, Duration timeout, Consumer<Outcome> progress)
             throws SQLException, InterruptedException {
@@ -64,7 +75,7 @@ public final class OfficeWaiter {
                         || elapsed.minus(lastIncomplete).compareTo(EXCEPTION_LIST_TIMEOUT) > 0;
             } else {
                 lastIncomplete = elapsed;
-                finished = outcome.pending().isEmpty() && elapsed.compareTo(CONNECTION_TIMEOUT) > 0;
+                finished = outcome.pending().isEmpty() && waiter.hasConnectionTimedOut();
             }
             if (finished || elapsed.compareTo(timeout) >= 0) {
                 return outcome;
@@ -72,6 +83,16 @@ public final class OfficeWaiter {
             progress.accept(outcome);
             Thread.sleep(POLL_INTERVAL.plusMillis(waiter.awaitedIds.size() / 4));
         }
+    }
+
+    private boolean hasConnectionTimedOut() {
+        return System.nanoTime() - connectionStartNanos > CONNECTION_TIMEOUT.toNanos();
+    }
+
+    private boolean isReconnecting(PublishedState.OfficeRow office) {
+        return office.interrupted()
+                && !hasConnectionTimedOut()
+                && (rebuildObserved || office.ageMillis() < MAX_INTERRUPTION_AGE.toMillis());
     }
 
     private void announceTarget() throws SQLException {
@@ -86,10 +107,19 @@ public final class OfficeWaiter {
 
     private Outcome readOutcome() throws SQLException {
         List<PublishedState.OfficeRow> offices;
+        List<PublishedState.RelayRow> relays;
         try (Connection connection = source.getConnection()) {
             offices = PublishedState.readOffices(connection);
+            relays = PublishedState.readRelays(connection);
+        }
+        if (relays.stream().anyMatch(PublishedState.RelayRow::up)
+                && relays.stream()
+                        .noneMatch(relay -> relay.up() && relay.report().state().ready())) {
+            connectionStartNanos = System.nanoTime();
+            rebuildObserved = true;
         }
         History history = Installation.readHistory(source);
+        List<String> reconnecting = new ArrayList<>();
         Set<String> applied = new LinkedHashSet<>();
         List<String> skipped = new ArrayList<>();
         exceptionListsCurrent = true;
@@ -100,15 +130,16 @@ public final class OfficeWaiter {
             SessionReport report = office.report();
             if (!awaitedIds.contains(office.id())) {
                 if (allConnected && office.hasToken()) {
-                    skipped.add(office.id());
+                    (isReconnecting(office) ? reconnecting : skipped).add(office.id());
                 }
             } else if (report.current().horizon() >= target.horizon() && history.containsPosition(report.current())) {
                 applied.add(office.id());
                 exceptionListsCurrent &= !office.connected() || report.listedCount() == report.countExceptions();
             }
         }
-        List<String> pending =
-                awaitedIds.stream().filter(id -> !applied.contains(id)).toList();
+        List<String> pending = Stream.concat(
+                        awaitedIds.stream().filter(id -> !applied.contains(id)), reconnecting.stream())
+                .toList();
         return new Outcome(
                 pending.isEmpty() && !applied.isEmpty(), target.horizon(), List.copyOf(applied), pending, skipped);
     }

@@ -21,6 +21,7 @@ final class PublishedState {
             @Nullable String relay,
             SessionReport report,
             boolean connected,
+            boolean interrupted,
             boolean hasToken,
             long ageMillis) {}
 
@@ -49,6 +50,7 @@ final class PublishedState {
                     row.getString("relay"),
                     report == null ? SessionReport.NONE : Json.parseValue(report, SessionReport.class),
                     row.getBoolean("connected"),
+                    row.getBoolean("interrupted"),
                     row.getBoolean("has_token"),
                     row.getLong("age_millis"));
         });

@@ -26,6 +26,7 @@ final class SessionTable {
         final long connectedNanos;
         long updatedNanos;
         boolean connected;
+        boolean interrupted;
         SessionReport report = SessionReport.NONE;
 
         @Nullable
@@ -60,8 +61,11 @@ final class SessionTable {
     }
 
     /** Marks the sessions that were not updated at {@code nanos} as disconnected. */
-    void closeOtherSessions(long nanos) {
-        sessions.values().forEach(session -> session.connected &= session.updatedNanos == nanos);
+    void closeOtherSessions(long nanos, boolean relayServing) {
+        for (TrackedSession session : sessions.values()) {
+            session.connected &= session.updatedNanos == nanos;
+            session.interrupted |= !session.connected && !relayServing;
+        }
     }
 
     void markAllUnstored() {
@@ -83,6 +87,7 @@ final class SessionTable {
                 due.stream().map(session -> session.officeId).toArray(String[]::new),
                 due.stream().map(session -> Json.formatValue(session.report)).toArray(String[]::new),
                 due.stream().map(session -> session.connected).toArray(Boolean[]::new),
+                due.stream().map(session -> session.interrupted).toArray(Boolean[]::new),
                 due.stream()
                         .mapToLong(session -> session.connectedNanos / 1000 + clockOffsetMicros)
                         .toArray(),

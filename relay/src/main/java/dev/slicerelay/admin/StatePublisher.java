@@ -43,6 +43,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final DeliveryStatistics statistics = new DeliveryStatistics();
     private final Map<String, ClosedSession> closedSessions = new ConcurrentHashMap<>();
     private final Semaphore wakeup = new Semaphore(0);
+    private volatile boolean stopping;
     private volatile boolean closed;
     private volatile @Nullable Thread thread;
 
@@ -92,6 +93,12 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     @Override
     public void onSessionClosed(SessionStatus status) {
         closedSessions.put(status.officeId(), new ClosedSession(status, System.nanoTime()));
+        wakeup.release();
+    }
+
+    /** Attributes the sessions that close from now on to the relay's shutdown. */
+    public void beginShutdown() {
+        stopping = true;
     }
 
     /** Publishes that the relay has stopped, if the source answers promptly. */
@@ -158,7 +165,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         }
         long nanos = System.nanoTime();
         operations.listSessions().forEach(status -> updateSession(status, running, nanos));
-        sessions.closeOtherSessions(nanos);
+        sessions.closeOtherSessions(
+                nanos, !stopping && state.ready() && operations.getState().ready());
         storeRelayIfDue(connection, state, poll, running);
         sessions.storeDueSessions(connection, poll.awaitedHorizon(), poll.clockOffsetMicros());
     }

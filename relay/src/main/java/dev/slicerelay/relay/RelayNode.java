@@ -106,6 +106,7 @@ public final class RelayNode implements AutoCloseable {
         }
         startFeed(source, replica, feed);
         publisher.start(operations);
+        resources.add(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
     }
 

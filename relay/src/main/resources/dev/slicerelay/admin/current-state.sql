@@ -8,6 +8,7 @@ WITH relay AS (
     FROM slicerelay.relay_state r
 ), office AS (
     SELECT DISTINCT ON (o.office_id) o.office_id, o.relay, o.report, o.connected AND r.up AS connected,
+        o.interrupted OR o.connected AND NOT r.up AS interrupted,
         CASE WHEN o.connected THEN greatest(o.updated_at, r.updated_at) ELSE o.updated_at END AS seen_at
     FROM slicerelay.office_state o JOIN relay r USING (relay)
     ORDER BY o.office_id, o.connected AND r.up DESC, o.connected_at DESC

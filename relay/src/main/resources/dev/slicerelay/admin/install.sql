@@ -13,6 +13,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_state (
     relay text,
     report text NOT NULL,
     connected boolean NOT NULL,
+    -- The relay ended the session to stop or to rebuild, so the office is expected to reconnect.
+    interrupted boolean NOT NULL,
     connected_at timestamptz NOT NULL,
     updated_at timestamptz NOT NULL,
     PRIMARY KEY (office_id, relay)

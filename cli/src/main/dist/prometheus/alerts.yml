@@ -1,0 +1,54 @@
+# Example rules. docs/operations.md says what to do about each alert.
+# Every relay exports the metrics of the whole fleet, so the rules aggregate over instances.
+groups:
+  - name: slicerelay
+    rules:
+      - alert: SlicerelayNoReadyRelay
+        expr: absent(slicerelay_relay_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No relay is ready, so offices receive nothing"}
+      - alert: SlicerelayDeliveryPaused
+        expr: max(slicerelay_capture_blocked) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Delivery is paused; slicerelay status names the fix"}
+      - alert: SlicerelayForeignHistory
+        expr: count(max by (office) (slicerelay_office_state{state="foreign_history"})) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} offices have changes that the source has lost"}
+      - alert: SlicerelayRelayNotReady
+        expr: slicerelay_relay_ready == 0 or up{job="slicerelay"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Relay {{ $labels.instance }} is down or not ready"}
+      - alert: SlicerelayOfficeLagging
+        expr: >-
+          max by (office) (slicerelay_office_lag_seconds) > 60
+          unless on (office) slicerelay_office_state{state="revoked"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Office {{ $labels.office }} is {{ $value | humanizeDuration }} behind"}
+      - alert: SlicerelayOfficeFailing
+        expr: max by (office) (slicerelay_office_state{state="failing"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Office {{ $labels.office }} cannot apply its deliveries"}
+      - alert: SlicerelayRowsParked
+        expr: max by (office) (slicerelay_office_exception_rows{state="parked"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Office {{ $labels.office }} refuses {{ $value }} rows"}
+      - alert: SlicerelayRowsRepaired
+        expr: max by (office) (increase(slicerelay_office_repaired_rows[1h])) > 0
+        labels: {severity: info}
+        annotations: {summary: "Replicated rows were changed locally at office {{ $labels.office }}"}
+      - alert: SlicerelayJournalLarge
+        expr: max(slicerelay_journal_bytes) > 20 * 1024 ^ 3
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The journal occupies {{ $value | humanize1024 }}B in the source"}
+      - alert: SlicerelayLongTransaction
+        expr: max(slicerelay_oldest_transaction_seconds) > 3600
+        labels: {severity: warning}
+        annotations: {summary: "A source transaction has been open for {{ $value | humanizeDuration }}"}

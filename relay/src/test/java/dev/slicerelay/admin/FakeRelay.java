@@ -1,0 +1,93 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.capture.Installer;
+import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.security.SecurityStore;
+import dev.slicerelay.security.TokenStore;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.testkit.Database;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A relay whose state and sessions a test sets. Every office's slice is the row {@code branch(1)}. */
+public final class FakeRelay implements RelayOperations {
+    private volatile boolean ready = true;
+    private volatile List<SessionStatus> sessions = List.of();
+
+    /** Installs slicerelay in a new database, with a token for office 1. */
+    public static Source installSource(Database database) throws SQLException {
+        database.execute("CREATE TABLE branch (id integer PRIMARY KEY); INSERT INTO branch VALUES (1)");
+        Source source = Source.open(database.jdbcUrl());
+        Definition definition = new Installer(source)
+                .install(
+                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
+                        List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
+        new SecurityStore(source).initialize();
+        new TokenStore(source).createAllTokens(definition.schema().getTable(0));
+        return source;
+    }
+
+    public void setReady(boolean newReady) {
+        ready = newReady;
+    }
+
+    /** Sets the session of office 1. */
+    public SessionStatus setSession(Position position, long rowCount, String error) {
+        sessions = List.of(new SessionStatus(
+                "1",
+                SessionStatus.Phase.LIVE,
+                new OfficeReport(position, rowCount, 0, 0, 0, false, error),
+                position,
+                0,
+                0,
+                0,
+                0,
+                0));
+        return sessions.getFirst();
+    }
+
+    public void removeSession() {
+        sessions = List.of();
+    }
+
+    @Override
+    public RelayState getState() {
+        return new RelayState(ready, "", Position.NONE, 1, 0, 0);
+    }
+
+    @Override
+    public List<SessionStatus> listSessions() {
+        return sessions;
+    }
+
+    @Override
+    public boolean retryParked(String officeId) {
+        return !sessions.isEmpty();
+    }
+
+    @Override
+    public Map<String, Long> countLedgerRows(String officeId, Position position) {
+        return Map.of("branch", 1L);
+    }
+
+    @Override
+    public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer) {
+        consumer.accept(List.of("1"));
+    }
+
+    @Override
+    public RelayOperations.RowExplanation explainRow(String officeId, String table, List<String> key) {
+        return new RelayOperations.RowExplanation(key.equals(List.of("1")), List.of(table + key));
+    }
+
+    @Override
+    public Verification verifyOffice(String officeId, boolean repair) {
+        return new Verification(1, 0, List.of(), false);
+    }
+}

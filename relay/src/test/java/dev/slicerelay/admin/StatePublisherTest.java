@@ -1,0 +1,139 @@
+package dev.slicerelay.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class StatePublisherTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Database database = PostgresServer.getShared().createDatabase();
+    private final FakeRelay relay = new FakeRelay();
+
+    @AutoClose
+    private final Source source;
+
+    @AutoClose
+    private final StatePublisher publisher;
+
+    StatePublisherTest() throws SQLException {
+        source = FakeRelay.installSource(database);
+        relay.setSession(Position.NONE, 1, "");
+        publisher = startPublisher("first", relay);
+        waitForOffice(OfficeStatus::connected);
+    }
+
+    @Test
+    void staleRelayDoesNotReplaceANewerSession() throws SQLException {
+        FakeRelay newerRelay = new FakeRelay();
+        newerRelay.setSession(Position.NONE, 2, "");
+        try (StatePublisher newer = startPublisher("second", newerRelay)) {
+            storePage(newer, true, true, "new");
+            waitForOffice(office -> office.rowCount() == 2);
+
+            relay.setSession(Position.NONE, 3, "stale");
+            storePage(publisher, true, true, "stale");
+            await().atMost(TIMEOUT)
+                    .until(() -> database.queryLong(
+                                    "SELECT count(*) FROM slicerelay.office_state WHERE report LIKE '%stale%'")
+                            == 1);
+
+            assertThat(readOffice().rowCount()).isEqualTo(2);
+            assertThat(readReasons()).containsExactly("new");
+        }
+        publisher.close();
+        assertThat(readOffice())
+                .extracting(OfficeStatus::state, OfficeStatus::rowCount)
+                .containsExactly(OfficeStatus.State.DISCONNECTED, 2L);
+        assertThat(readReasons()).containsExactly("new");
+    }
+
+    @Test
+    void idleRelayPollsWithoutWriting() {
+        String query =
+                "SELECT xmin::text FROM slicerelay.office_state UNION ALL SELECT xmin::text FROM slicerelay.relay_state";
+        List<String> versions = database.queryRows(query);
+        Polling.sleep(Duration.ofSeconds(3));
+        assertThat(database.queryRows(query)).hasSize(2).isEqualTo(versions);
+    }
+
+    @Test
+    void onlyACompleteListReplacesThePreviousOne() throws SQLException {
+        storePage(publisher, true, true, "old");
+        storePage(publisher, true, false, "abandoned");
+        storePage(publisher, true, false, "with \0 and é");
+        assertThat(readReasons()).containsExactly("old");
+
+        database.execute("SELECT pg_terminate_backend(backend_pid) FROM slicerelay.relay_state");
+        storePage(publisher, false, true, "last");
+
+        assertThat(readReasons()).containsExactly("with \0 and é", "last");
+        assertThat(database.queryLong("SELECT count(*) FROM slicerelay.exception_page"))
+                .isEqualTo(2);
+        waitForOffice(OfficeStatus::connected);
+    }
+
+    @Test
+    void waitIgnoresAHigherHorizonOfAnotherHistory() throws Exception {
+        relay.setSession(new Position(Horizons.appendHorizon(source).epoch() + 1, 1_000, 1), 2, "");
+        waitForOffice(office -> office.rowCount() == 2);
+
+        assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ofMillis(500), _ -> {})
+                        .pending())
+                .containsExactly("1");
+    }
+
+    @Test
+    void waitIncludesAnOfficeWhoseRelayIsRebuilding() throws Exception {
+        relay.setReady(false);
+        relay.removeSession();
+        waitForOffice(office -> !office.connected());
+
+        assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ofMillis(500), _ -> {})
+                        .pending())
+                .containsExactly("1");
+    }
+
+    private StatePublisher startPublisher(String host, FakeRelay operations) {
+        StatePublisher started = new StatePublisher(source, new Endpoint(host, 7400));
+        started.start(operations);
+        return started;
+    }
+
+    private static void storePage(StatePublisher target, boolean first, boolean last, String reason) {
+        ExceptionEntry entry = new ExceptionEntry(
+                "branch", List.of("1"), ExceptionEntry.State.PARKED, reason, "", ExceptionEntry.Effect.MISSING);
+        assertThat(target.storeExceptions("1", new Message.ExceptionPage(first, last, List.of(entry))))
+                .succeedsWithin(TIMEOUT);
+    }
+
+    private List<String> readReasons() throws SQLException {
+        List<String> reasons = new ArrayList<>();
+        OfficeExceptions.scanEntries(source, null, (_, entry) -> reasons.add(entry.reason()));
+        return reasons;
+    }
+
+    private OfficeStatus readOffice() throws SQLException {
+        return FleetStatus.read(source).offices().getFirst();
+    }
+
+    private void waitForOffice(Predicate<OfficeStatus> condition) {
+        await().atMost(TIMEOUT).until(this::readOffice, condition);
+    }
+}

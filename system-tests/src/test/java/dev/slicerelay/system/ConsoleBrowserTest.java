@@ -1,0 +1,99 @@
+package dev.slicerelay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Ports;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+final class ConsoleBrowserTest {
+    private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+    private final String address = "127.0.0.1:" + Ports.allocatePort();
+
+    @Test
+    void operatorFindsAndExplainsARefusalAmong1500Offices() throws IOException {
+        try (Browser browser = Browser.start()) {
+            OfficeProcess office = startClusterWithRefusal();
+            browser.driver().get("https://" + address + "/");
+            checkFleetPage(browser);
+
+            browser.findElement("#offices a").click();
+            browser.waitForText("#sign-in-notice", "Sign in");
+            assertThat(browser.driver().getPageSource()).doesNotContain("onerror");
+            signIn(browser);
+            checkOfficePage(browser);
+
+            office.getDatabase().execute("DROP TRIGGER refuse_kind");
+            cluster.runCommand("parked", "retry", "--office", "2").requireSuccess();
+            browser.waitForText("#exceptions", "No rows are parked");
+            browser.waitForText("#ledger", "price 2 0 0 0");
+            assertThat(browser.readErrors()).isEmpty();
+
+            cluster.runCommand("console-password", "--rotate").requireSuccess();
+            browser.waitForText("#sign-in-notice", "Sign in");
+            cluster.getRelays().getFirst().kill();
+            browser.waitForText("#problems", "does not answer");
+        }
+    }
+
+    private OfficeProcess startClusterWithRefusal() {
+        ShopSchema.install(fixture);
+        fixture.allowWarning("parked|relay");
+        fixture.commitSql("INSERT INTO branch SELECT generate_series(4, 1500)");
+        cluster.createAllTokens();
+        cluster.startRelay("--http", address);
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        OfficeProcess office = cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        office.getDatabase()
+                .execute("CREATE TRIGGER refuse_kind BEFORE INSERT ON kind WHEN NEW.id = 1 BEGIN SELECT RAISE(ABORT, '"
+                        + MARKUP + "'); END");
+        fixture.commitSql("INSERT INTO branch_list VALUES (2, 1)");
+        return office;
+    }
+
+    private void checkFleetPage(Browser browser) throws IOException {
+        browser.waitForText("#fleet-figures", "2 / 1,500", "2 held");
+        browser.waitForText("#relays", cluster.getRelayAddresses().getFirst(), "ready");
+        browser.waitForText("#lag-plot", "Worst");
+        assertThat(browser.findElement("#offices a").getText()).isEqualTo("2");
+        assertThat(browser.countElements("#office-grid a")).isEqualTo(1500);
+        browser.saveScreenshot("fleet");
+        browser.findElement("#show-all").click();
+        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1500);
+        browser.findElement("#search").sendKeys("1499");
+        assertThat(browser.findElement("#offices a").getText()).isEqualTo("1499");
+        browser.findElement("#search").sendKeys("\b\b\b\bparked");
+        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+    }
+
+    private void signIn(Browser browser) {
+        browser.findElement("#sign-in").click();
+        browser.findElement("[name=password]").sendKeys("wrong\n");
+        browser.waitForText("#sign-in-error", "not accepted");
+        browser.findElement("[name=password]")
+                .sendKeys(cluster.runCommand("console-password").requireSuccess());
+    }
+
+    private static void checkOfficePage(Browser browser) throws IOException {
+        browser.waitForText("#exceptions", "kind(1)", MARKUP, "Holds back 2 rows: product(1), price(11)");
+        assertThat(browser.countElements("main img")).isZero();
+        browser.waitForText("#ledger", "price 1 0 1 0");
+        browser.findElement("[name=table]").sendKeys(MARKUP);
+        browser.findElement("[name=key]").sendKeys("1\n");
+        browser.waitForText("#explanation", MARKUP, "is not replicated");
+        assertThat(browser.readErrors()).singleElement().asString().contains("400");
+        browser.findElement("#exceptions button").click();
+        browser.waitForText("#explanation", "in the slice", "branch_list");
+        browser.saveScreenshot("office");
+    }
+}
