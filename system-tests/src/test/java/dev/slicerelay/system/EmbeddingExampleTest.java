@@ -1,0 +1,65 @@
+package dev.slicerelay.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.ChildProcess;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Runs the example of docs/embedding.md as it is printed, with only the office artifact and its dependencies. */
+class EmbeddingExampleTest {
+    private static final Pattern JAVA_BLOCK = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
+    private static final Pattern OFFICE_CLASS_PATH =
+            Pattern.compile("/(core|office)/target/|/(slicerelay-(core|office)|sqlite-jdbc|zstd-jni|slf4j-api)/");
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    @Test
+    void examplePrintsEachDelivery() throws IOException {
+        LocalCluster cluster = fixture.getCluster();
+        DocumentSchema.installSchema(fixture);
+        String page = Files.readString(Path.of("../docs/embedding.md"));
+        Path sourceFile = Files.writeString(
+                cluster.getDirectory().resolve("EmbeddedOffice.java"),
+                JAVA_BLOCK.matcher(page).results().findFirst().orElseThrow().group(1));
+        String classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .filter(OFFICE_CLASS_PATH.asPredicate())
+                .collect(Collectors.joining(File.pathSeparator));
+        Database database = cluster.createOfficeDatabase("2", DatabaseKind.SQLITE);
+        Path output = cluster.getDirectory().resolve("example.log");
+        List<String> command = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--class-path=" + classPath,
+                sourceFile.toString(),
+                cluster.startRelay().getAddress(),
+                cluster.getDirectory().resolve("tokens/2.token").toString(),
+                database.getTarget());
+
+        ChildProcess example = ChildProcess.start(command, Map.of(), output, "KILL");
+        try {
+            cluster.runCommand("wait", "--office", "2").requireSuccess();
+            fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
+            cluster.runCommand("wait", "--office", "2").requireSuccess();
+            assertThat(output).content(UTF_8).contains("Applied 52 changes", "Applied 1 changes to [customer]");
+            assertThat(fixture.getOracle().compareOffice("2", database).differences())
+                    .isEmpty();
+        } finally {
+            example.kill();
+        }
+    }
+}

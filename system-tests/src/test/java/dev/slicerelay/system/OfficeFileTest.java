@@ -1,0 +1,63 @@
+package dev.slicerelay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.TcpProxy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An office's SQLite file is restored from a backup, or copied to another office. */
+class OfficeFileTest {
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+
+    @Test
+    void restoredFileReceivesOnlyTheDifference() throws IOException {
+        DocumentSchema.installSchema(fixture);
+        TcpProxy proxy = cluster.startProxy(cluster.startRelay().getPort());
+        Database database = cluster.createOfficeDatabase("1", DatabaseKind.SQLITE);
+        OfficeProcess office = cluster.startOffice("1", database, List.of(proxy.getAddress()));
+        fixture.awaitExactSlices();
+        Path backup = cluster.getDirectory().resolve("backup.db");
+        database.execute("VACUUM INTO '" + backup + "'");
+        fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id WHERE id IN (5, 60);"
+                + " DELETE FROM customer WHERE id = 6; UPDATE document SET version = 2 WHERE id < 10");
+        fixture.awaitExactSlices();
+
+        office.kill();
+        Files.deleteIfExists(Path.of(database.getTarget() + "-wal"));
+        Files.move(backup, Path.of(database.getTarget()), StandardCopyOption.REPLACE_EXISTING);
+        long previousByteCount = proxy.getDownstreamByteCount();
+        office.start();
+
+        fixture.awaitExactSlices();
+        assertThat(proxy.getDownstreamByteCount() - previousByteCount).isLessThan(DocumentSchema.SLICE_BYTES / 10);
+    }
+
+    @Test
+    void officeRefusesFileOfAnotherOffice() {
+        DocumentSchema.installSchema(fixture);
+        cluster.startRelay();
+        OfficeProcess owner = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        Database copy = cluster.createOfficeDatabase("2", DatabaseKind.SQLITE);
+        owner.getDatabase().execute("VACUUM INTO '" + copy.getTarget() + "'");
+
+        OfficeProcess other = cluster.startOffice("2", copy, cluster.getRelayAddresses());
+
+        assertThat(other.awaitExit()).isEqualTo(2);
+        assertThat(other.readLog()).containsPattern("office '?1").containsPattern("office '?2");
+        assertThat(fixture.getOracle().compareOffice("1", copy).differences()).isEmpty();
+    }
+}
