@@ -25,6 +25,7 @@ public final class PeakLoad implements AutoCloseable {
     private final Database source;
     private final TransactionMix mix;
     private final Settings settings;
+    private final Transaction.Runner runner;
     private final Consumer<Commit> listener;
     private final ExecutorService executor =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -39,6 +40,16 @@ public final class PeakLoad implements AutoCloseable {
 
     /** Starts the load. {@code listener} is called from several threads. */
     public PeakLoad(Database source, TransactionMix mix, Settings settings, Consumer<Commit> listener) {
+        this(source, mix, settings, Transaction::executeOn, listener);
+    }
+
+    public PeakLoad(
+            Database source,
+            TransactionMix mix,
+            Settings settings,
+            Transaction.Runner runner,
+            Consumer<Commit> listener) {
+        this.runner = runner;
         this.source = source;
         this.mix = mix;
         this.settings = settings;
@@ -80,7 +91,7 @@ public final class PeakLoad implements AutoCloseable {
                 listener.accept(
                         staysOpen
                                 ? executeWithDelay(connection, transaction, Duration.ofSeconds(1 + interval % 4))
-                                : transaction.executeOn(connection));
+                                : runner.runTransaction(transaction, connection));
                 mix.recordCommit(transaction);
             }
         } catch (SQLException | InterruptedException e) {
@@ -88,10 +99,10 @@ public final class PeakLoad implements AutoCloseable {
         }
     }
 
-    private static Commit executeWithDelay(Connection connection, Transaction transaction, Duration delay)
+    private Commit executeWithDelay(Connection connection, Transaction transaction, Duration delay)
             throws SQLException, InterruptedException {
         connection.setAutoCommit(false);
-        Commit open = transaction.executeOn(connection);
+        Commit open = runner.runTransaction(transaction, connection);
         Thread.sleep(delay);
         connection.commit();
         connection.setAutoCommit(true);

@@ -20,11 +20,21 @@ import java.util.stream.Collectors;
  * @param touchedLists tests whether the transaction changes a price or a product of a list
  */
 public record Transaction(String name, int rowCount, Predicate<PriceList> touchedLists, List<Object> parameters) {
-    private static final Map<String, String> STATEMENTS = Arrays.stream(
-                    Queries.loadResource(Transaction.class, "transactions.sql").split("-- name: ", -1))
-            .skip(1)
-            .map(section -> section.split("\\R", 2))
-            .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1].strip()));
+    private static final Map<String, String> STATEMENTS = loadStatements(Transaction.class);
+
+    /** Executes transactions on one variant of the schema. */
+    @FunctionalInterface
+    public interface Runner {
+        Commit runTransaction(Transaction transaction, Connection connection) throws SQLException;
+    }
+
+    /** Returns the statements of {@code transactions.sql} in the package of {@code owner}, by name. */
+    public static Map<String, String> loadStatements(Class<?> owner) {
+        return Arrays.stream(Queries.loadResource(owner, "transactions.sql").split("-- name: ", -1))
+                .skip(1)
+                .map(section -> section.split("\\R", 2))
+                .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1].strip()));
+    }
 
     /**
      * An executed transaction.
@@ -83,6 +93,12 @@ public record Transaction(String name, int rowCount, Predicate<PriceList> touche
 
     /** Executes the statement, which commits if {@code connection} is in autocommit mode. */
     public Commit executeOn(Connection connection) throws SQLException {
+        return executeOn(connection, Map.of());
+    }
+
+    /** As {@link #executeOn(Connection)}, where {@code overrides} replace the statements of the same names. */
+    public Commit executeOn(Connection connection, Map<String, String> overrides) throws SQLException {
+        String sql = overrides.getOrDefault(name, requireNonNull(STATEMENTS.get(name), name));
         Queries.RowMapper<Commit> mapper = row -> new Commit(
                 row.getLong(1),
                 readClockMicros(),
@@ -91,7 +107,6 @@ public record Transaction(String name, int rowCount, Predicate<PriceList> touche
                         .map(Long::intValue)
                         .toList(),
                 touchedLists);
-        return Queries.queryRows(connection, requireNonNull(STATEMENTS.get(name), name), mapper, parameters.toArray())
-                .getFirst();
+        return Queries.queryRows(connection, sql, mapper, parameters.toArray()).getFirst();
     }
 }

@@ -11,8 +11,10 @@ import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.oracle.SliceOracle;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ public final class OfficeHost implements AutoCloseable {
     private final Path directory;
     private final List<Integer> offices;
     private final Map<Integer, OfficeProcess> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, Database> postgresDatabases = new HashMap<>();
     private final Map<Integer, ChecksumClient> checksumClients = new ConcurrentHashMap<>();
 
     /** Offices continue from any databases in {@code directory}. {@code tokens} has those of all offices, in order. */
@@ -80,8 +83,21 @@ public final class OfficeHost implements AutoCloseable {
         Parallel.forEach(running, 4 * Parallel.CORE_COUNT, OfficeProcess::stop);
     }
 
+    /** Gives each office a database on {@code server} instead of a SQLite file. Call it before the offices start. */
+    public void createPostgresDatabases(PostgresServer server) {
+        offices.forEach(office -> postgresDatabases.put(office, server.createDatabase()));
+    }
+
     public Database getDatabase(int office) {
-        return Database.ofSqliteFile(resolveFile(office, "database/office.db"));
+        return postgresDatabases.getOrDefault(office, Database.ofSqliteFile(resolveFile(office, "database/office.db")));
+    }
+
+    public Map<Integer, DeliveryLog> readDeliveryLogs(ClockOffset offset) {
+        return offices.stream()
+                .collect(Collectors.toMap(
+                        office -> office,
+                        office ->
+                                DeliveryLog.readFile(resolveFile(office, "deliveries.log"), offset.estimateMicros())));
     }
 
     public void deleteDatabases(List<Integer> stoppedOffices) {
@@ -118,13 +134,9 @@ public final class OfficeHost implements AutoCloseable {
             floors = OfficeFloor.measureFloors(
                     dataset.getMoves().get(end.floorListId() - 1), files, options.getFloorVariants());
         }
-        Map<Integer, DeliveryLog> deliveries = offices.stream()
-                .collect(Collectors.toMap(
-                        office -> office,
-                        office ->
-                                DeliveryLog.readFile(resolveFile(office, "deliveries.log"), offset.estimateMicros())));
+
         return MachineReport.createReport(monitor, offset, product.readWarnings())
-                .withOffices(deliveries, rowCounts, floors);
+                .withOffices(readDeliveryLogs(offset), rowCounts, floors);
     }
 
     /** Returns the office's row count. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 /** The default sizes of a benchmark. */
 public enum Profile {
     SMOKE(new Scale(1, 200_000, 12, 2, 3000, 8, 2), 12, 600, 3),
+    PEER(new Scale(1, 2_000_000, 100, 1, 100_000, 25, 25), Integer.MAX_VALUE, 4000, 15),
     SINGLE_HOST(new Scale(1, 20_000_000, 300, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     FLEET(new Scale(1, 50_000_000, 1500, 3, 300_000, 200, 40), Integer.MAX_VALUE, 12_000, 30),
     FULL_DATA(new Scale(1, 400_000_000, 1500, 3, 300_000, 200, 40), 50, 12_000, 30);

@@ -10,19 +10,20 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
 
 /** The transactions that the harness has committed, and the offices that each one affects. Thread-safe. */
 public final class Recording {
     private final Dataset dataset;
-    private final HorizonLog horizons;
+    private final LongFunction<HorizonLog.Entry> horizonOfTransaction;
     private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
     private final List<CommittedMove> moves = new CopyOnWriteArrayList<>();
 
     private record CommittedMove(Move move, Commit commit) {}
 
-    public Recording(Dataset dataset, HorizonLog horizons) {
+    public Recording(Dataset dataset, LongFunction<HorizonLog.Entry> horizonOfTransaction) {
         this.dataset = dataset;
-        this.horizons = horizons;
+        this.horizonOfTransaction = horizonOfTransaction;
     }
 
     public void addCommit(Commit commit) {
@@ -40,7 +41,7 @@ public final class Recording {
     }
 
     public HorizonLog.Entry findHorizon(Commit commit) {
-        return horizons.findHorizon(commit.transactionId());
+        return horizonOfTransaction.apply(commit.transactionId());
     }
 
     /** Returns the earliest evidence of the commit: a client that is descheduled reads its clock late. */

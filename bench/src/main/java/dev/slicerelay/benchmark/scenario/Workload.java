@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations that scenarios perform on the source. It records every transaction for the lag computation. */
 public final class Workload implements AutoCloseable {
-    static final int MAXIMUM_TRANSACTION_ROW_COUNT = 20;
+    public static final int MAXIMUM_TRANSACTION_ROW_COUNT = 20;
 
     private static final int FULL_MOVE_PRICE_COUNT = 300_000;
     private static final int BULK_TRANSACTION_ROW_COUNT = 1000;
@@ -54,7 +54,7 @@ public final class Workload implements AutoCloseable {
         this.deployment = deployment;
         mix = new TransactionMix(dataset, product.getSource());
         horizons = new HorizonLog(product.getSource());
-        recording = new Recording(dataset, horizons);
+        recording = new Recording(dataset, horizons::findHorizon);
         horizonReader = new PeriodicTask(horizons::readNewHorizons);
     }
 
