@@ -34,8 +34,8 @@ public sealed interface Message {
             int spooledChunkCount)
             implements Message {}
 
-    /** Asks whether a relay is ready. It answers {@link Heartbeat} and closes the connection. */
-    record Probe() implements Message {}
+    /** Asks whether a relay has been ready for the last {@code minReadyMillis}. It answers {@link Heartbeat} and closes. */
+    record Probe(int minReadyMillis) implements Message {}
 
     /** An operator's command as JSON. The relay answers with {@link AdminResponse}s. */
     record AdminRequest(byte[] secret, String json) implements Message {}

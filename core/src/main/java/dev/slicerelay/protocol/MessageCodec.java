@@ -56,7 +56,7 @@ public final class MessageCodec {
                         m.schemaHash(),
                         m.transferId(),
                         m.spooledChunkCount());
-            case Probe _ -> writeFields(output, 2, Message.VERSION);
+            case Probe m -> writeFields(output, 2, Message.VERSION, m.minReadyMillis());
             case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
             case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
             case Welcome m ->
@@ -125,7 +125,7 @@ public final class MessageCodec {
                         input.readVarint(),
                         input.readVarint(),
                         readCount(input));
-            case 2 -> new Probe();
+            case 2 -> new Probe(readCount(input));
             case 3 -> new AdminRequest(input.readBytes(), input.readString());
             case 4 -> new AdminResponse(input.readString(), input.readBoolean());
             case 5 -> new Welcome(input.readBoolean() ? SchemaCodec.decodeSchema(input.readBytes()) : null);

@@ -139,7 +139,7 @@ class CodecTest {
         return List.of(
                 new Message.Hello(
                         "Zürich 1", generateBytes(random), report, generateLong(random), generateLong(random), 7),
-                new Message.Probe(),
+                new Message.Probe(random.nextInt(60_000)),
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),
                 new Message.Welcome(null),

@@ -119,7 +119,8 @@ final class ConnectionLoop {
                 relays,
                 relay,
                 failbackMillis,
-                (probed, sticky, attemptCount) -> tokenFile.getDialer().findReadyRelay(probed, sticky, attemptCount));
+                (probed, sticky, probe, attemptCount) ->
+                        tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount));
         while (isRunning()) {
             receiveMessage(connection, policy);
             long nowMillis = getMonotonicMillis();
@@ -150,6 +151,8 @@ final class ConnectionLoop {
         if (message instanceof Message.Commit) {
             failureCount = 0;
             loggedFailure = "";
+        } else if (message instanceof Message.Chunk) {
+            policy.onChunk(getMonotonicMillis());
         } else if (message instanceof Message.Heartbeat(boolean ready)) {
             policy.onHeartbeat(ready, getMonotonicMillis());
         } else if (message instanceof Message.Welcome) {

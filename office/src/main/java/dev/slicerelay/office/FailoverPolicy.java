@@ -23,8 +23,18 @@ final class FailoverPolicy {
     /** Two and a half heartbeat intervals. */
     static final long SILENCE_THRESHOLD_MILLIS = Message.Heartbeat.INTERVAL_MILLIS * 5L / 2;
 
-    static final long UNREADY_GRACE_MILLIS = 500;
-    static final long RESUMABLE_UNREADY_GRACE_MILLIS = 5_000;
+    /** More than one heartbeat interval, so that a single heartbeat moves no office. */
+    private static final long UNREADY_GRACE_MILLIS = 900;
+
+    /** How long an unready relay that still delivers keeps its offices. One that stays behind must not keep them for good. */
+    private static final long DELIVERING_UNREADY_GRACE_MILLIS = 30_000;
+
+    private static final long DELIVERING_TIMEOUT_MILLIS = 3_000;
+
+    /** Overload makes all relays unready together. The first to recover must not take every office (journal/failover.md). */
+    private static final int FAILOVER_MIN_READY_MILLIS = 5_000;
+
+    private static final int FAILBACK_MIN_READY_MILLIS = 15_000;
 
     private static final long PROBE_INTERVAL_MILLIS = 500;
     private static final long MAX_PROBE_INTERVAL_MILLIS = 4_000;
@@ -43,6 +53,7 @@ final class FailoverPolicy {
     private long nextProbeMillis;
     private long unreadySinceMillis;
     private long unreadyUntilMillis = Long.MIN_VALUE;
+    private long deliveringUntilMillis = Long.MIN_VALUE;
     private long cooldownUntilMillis = Long.MIN_VALUE;
 
     /** Why the office looks for another relay. */
@@ -62,7 +73,7 @@ final class FailoverPolicy {
          * grow with {@code failedAttemptCount}.
          */
         Future<Optional<Endpoint>> findReadyRelay(
-                List<Endpoint> candidates, @Nullable Endpoint sticky, int failedAttemptCount);
+                List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount);
     }
 
     /** Creates the policy for a connection to {@code current}. {@code relays} is in order of preference. */
@@ -87,6 +98,10 @@ final class FailoverPolicy {
             unreadySinceMillis = nowMillis;
         }
         unreadyUntilMillis = ready ? Long.MIN_VALUE : nowMillis + SILENCE_THRESHOLD_MILLIS;
+    }
+
+    void onChunk(long nowMillis) {
+        deliveringUntilMillis = nowMillis + DELIVERING_TIMEOUT_MILLIS;
     }
 
     /**
@@ -114,7 +129,7 @@ final class FailoverPolicy {
         }
         if (probe == null && nowMillis >= nextProbeMillis) {
             Endpoint sticky = resumable && cause == Cause.SILENT ? current : null;
-            probe = prober.findReadyRelay(listCandidates(), sticky, failedProbeCount);
+            probe = prober.findReadyRelay(listCandidates(), sticky, createProbe(nowMillis), failedProbeCount);
         }
         if (probe == null || !probe.isDone() || (failback && !idle)) {
             return null;
@@ -133,11 +148,24 @@ final class FailoverPolicy {
         if (silenceMillis >= SILENCE_THRESHOLD_MILLIS) {
             return Cause.SILENT;
         }
-        long graceMillis = resumable ? RESUMABLE_UNREADY_GRACE_MILLIS : UNREADY_GRACE_MILLIS;
+        boolean delivering = resumable || nowMillis < deliveringUntilMillis;
+        long graceMillis = delivering ? DELIVERING_UNREADY_GRACE_MILLIS : UNREADY_GRACE_MILLIS;
         if (nowMillis < unreadyUntilMillis && nowMillis - unreadySinceMillis >= graceMillis) {
             return Cause.NOT_READY;
         }
         return current.equals(relays.getFirst()) ? Cause.NONE : Cause.NOT_PREFERRED;
+    }
+
+    private Message.Probe createProbe(long nowMillis) {
+        return new Message.Probe(
+                switch (cause) {
+                    case NONE, SILENT -> 0;
+                    case NOT_READY ->
+                        nowMillis - unreadySinceMillis < DELIVERING_UNREADY_GRACE_MILLIS
+                                ? FAILOVER_MIN_READY_MILLIS
+                                : 0;
+                    case NOT_PREFERRED -> FAILBACK_MIN_READY_MILLIS;
+                });
     }
 
     private List<Endpoint> listCandidates() {

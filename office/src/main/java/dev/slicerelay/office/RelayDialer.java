@@ -43,10 +43,10 @@ final class RelayDialer implements FailoverPolicy.Prober {
 
     @Override
     public Future<Optional<Endpoint>> findReadyRelay(
-            List<Endpoint> candidates, @Nullable Endpoint sticky, int failedAttemptCount) {
+            List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
         int timeoutMillis = computeTimeout(failedAttemptCount);
         Function<Endpoint, Optional<RelayConnection>> attempt = relay ->
-                openConnection(relay, timeoutMillis).filter(connection -> probeRelay(connection, timeoutMillis));
+                openConnection(relay, timeoutMillis).filter(connection -> probeRelay(connection, probe, timeoutMillis));
         return CompletableFuture.supplyAsync(
                 () -> findRelay(candidates, sticky, attempt).map(RelayConnection::relay),
                 Thread.ofPlatform().name("slicerelay-office-probe").daemon()::start);
@@ -86,9 +86,9 @@ final class RelayDialer implements FailoverPolicy.Prober {
         }
     }
 
-    private static boolean probeRelay(RelayConnection connection, int timeoutMillis) {
+    private static boolean probeRelay(RelayConnection connection, Message.Probe probe, int timeoutMillis) {
         try (FrameSocket socket = connection.socket()) {
-            socket.writeMessage(new Message.Probe());
+            socket.writeMessage(probe);
             return socket.readMessage(timeoutMillis) instanceof Message.Heartbeat(boolean ready) && ready;
         } catch (IOException e) {
             LOG.debug("Relay {} did not answer a probe", connection.relay(), e);

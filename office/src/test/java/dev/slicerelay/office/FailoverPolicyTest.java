@@ -21,6 +21,7 @@ class FailoverPolicyTest {
     private static final List<Endpoint> RELAYS = List.of(FIRST, SECOND, THIRD);
 
     private final Set<Endpoint> readyRelays = new HashSet<>();
+    private long readyMillis = Long.MAX_VALUE;
 
     @Test
     void spreadsOfficesEvenlyWhateverTheListOrder() {
@@ -53,7 +54,7 @@ class FailoverPolicyTest {
     @Test
     void ignoresProbeThatCompletesAfterSilenceEnds() {
         CompletableFuture<Optional<Endpoint>> probe = new CompletableFuture<>();
-        FailoverPolicy policy = new FailoverPolicy(RELAYS, FIRST, 8_000, (_, _, _) -> probe);
+        FailoverPolicy policy = new FailoverPolicy(RELAYS, FIRST, 8_000, (_, _, _, _) -> probe);
         assertThat(policy.chooseMove(2_000, 2_000, true, false)).isNull();
         probe.complete(Optional.of(SECOND));
         assertThat(policy.chooseMove(4_000, 0, true, false)).isNull();
@@ -72,6 +73,23 @@ class FailoverPolicyTest {
     }
 
     @Test
+    void staysWithUnreadyRelayWhileItDeliversUpToLimit() {
+        assertThat(measureTimeToMove(10_000)).isEqualTo(13_000);
+        assertThat(measureTimeToMove(Long.MAX_VALUE)).isEqualTo(30_000);
+    }
+
+    @Test
+    void movesToRelayThatJustRecoveredOnlyAsLastResort() {
+        readyMillis = 1_000;
+        readyRelays.add(FIRST);
+        assertThat(measureTimeToMove(-1)).isBetween(30_000L, 34_000L);
+        FailoverPolicy policy = createPolicy(SECOND);
+        assertThat(policy.chooseMove(0, 0, true, false)).isNull();
+        assertThat(policy.chooseMove(10_000, 0, true, false)).isNull();
+        assertThat(policy.chooseMove(12_000, 2_000, true, false)).isEqualTo(new Move(FIRST, Cause.SILENT));
+    }
+
+    @Test
     void returnsToPreferredRelayOnlyWhenIdle() {
         readyRelays.addAll(RELAYS);
         FailoverPolicy policy = createPolicy(SECOND);
@@ -87,7 +105,25 @@ class FailoverPolicyTest {
                 RELAYS,
                 current,
                 8_000,
-                (candidates, _, _) -> CompletableFuture.completedFuture(
-                        candidates.stream().filter(readyRelays::contains).findFirst()));
+                (candidates, _, probe, _) -> CompletableFuture.completedFuture(candidates.stream()
+                        .filter(readyRelays::contains)
+                        .filter(_ -> readyMillis >= probe.minReadyMillis())
+                        .findFirst()));
+    }
+
+    /** Sends unready heartbeats, with chunks until {@code lastChunkMillis}, and returns when the office moves. */
+    private long measureTimeToMove(long lastChunkMillis) {
+        readyRelays.add(SECOND);
+        FailoverPolicy policy = createPolicy(FIRST);
+        for (long nowMillis = 0; nowMillis < 60_000; nowMillis += 100) {
+            if (nowMillis <= lastChunkMillis) {
+                policy.onChunk(nowMillis);
+            }
+            policy.onHeartbeat(false, nowMillis);
+            if (policy.chooseMove(nowMillis, 0, true, false) != null) {
+                return nowMillis;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 }

@@ -4,6 +4,7 @@ import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.SchemaCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class DeliveryHub implements SessionAcceptor {
     private List<Runnable> horizonWaiters = new ArrayList<>();
     private volatile @Nullable Generation generation;
     private volatile @Nullable Confirmation confirmation;
+    private volatile long readySinceNanos;
 
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
     record Confirmation(Generation generation, long asOfNanos, History history) {}
@@ -58,6 +60,9 @@ public final class DeliveryHub implements SessionAcceptor {
     public void confirmCurrent(long asOfNanos, History history) {
         Generation current = generation;
         if (current != null) {
+            if (!isReady()) {
+                readySinceNanos = runtime.getNanos();
+            }
             confirmation = new Confirmation(current, asOfNanos, history);
         }
     }
@@ -73,9 +78,13 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     @Override
-    public boolean isReady() {
+    public boolean hasBeenReady(Duration duration) {
         Confirmation latest = confirmation;
-        return latest != null && runtime.getNanos() - latest.asOfNanos() < READY_TIMEOUT_NANOS;
+        long sinceNanos = readySinceNanos;
+        long nowNanos = runtime.getNanos();
+        return latest != null
+                && nowNanos - latest.asOfNanos() < READY_TIMEOUT_NANOS
+                && nowNanos - sinceNanos >= duration.toNanos();
     }
 
     @Override

@@ -1,11 +1,17 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.protocol.Message;
+import java.time.Duration;
 
 /** Where the transport hands over authenticated offices. Thread-safe. */
 public interface SessionAcceptor {
     /** Returns whether the relay is current with the source and accepts offices. */
-    boolean isReady();
+    default boolean isReady() {
+        return hasBeenReady(Duration.ZERO);
+    }
+
+    /** Returns whether the relay is ready, and has been without interruption for at least {@code duration}. */
+    boolean hasBeenReady(Duration duration);
 
     /** Starts a session, which sends the welcome or a rejection. Called on the thread that owns {@code link}. */
     Link.Listener openSession(Message.Hello hello, Link link);

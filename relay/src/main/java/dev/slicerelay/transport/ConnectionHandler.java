@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,8 +101,8 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     private void handleOpeningMessage(Message message) {
         switch (message) {
-            case Message.Probe _ -> {
-                link.send(new Message.Heartbeat(services.sessions().isReady()));
+            case Message.Probe(int minReadyMillis) -> {
+                link.send(new Message.Heartbeat(services.sessions().hasBeenReady(Duration.ofMillis(minReadyMillis))));
                 link.close();
             }
             case Message.Hello hello ->

@@ -84,10 +84,10 @@ class AdminClientTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void answersProbeWithReadiness(boolean ready) throws Exception {
-        relay.ready = ready;
+        int minReadyMillis = ServerFixture.READY_MILLIS + (ready ? 0 : 1);
         FrameSocket socket =
                 relay.openTlsConnection(relay.security.readSettings().getFingerprint());
-        socket.writeMessage(new Message.Probe());
+        socket.writeMessage(new Message.Probe(minReadyMillis));
         assertThat(socket.readMessage(ServerFixture.TIMEOUT_MILLIS)).isEqualTo(new Message.Heartbeat(ready));
     }
 

@@ -78,7 +78,7 @@ class MalformedInputTest {
 
     @Test
     void namesUnsupportedProtocolVersion() throws IOException {
-        byte[] probe = MessageCodec.encodeMessage(new Message.Probe());
+        byte[] probe = MessageCodec.encodeMessage(new Message.Probe(0));
         probe[1] = 99;
         FrameSocket socket = relay.openTlsConnection(token.fingerprint());
         socket.writeBytes(encodeFrame(probe.length, probe));

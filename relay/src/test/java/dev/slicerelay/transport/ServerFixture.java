@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real listener and authenticator on a source with offices 1 and 2. Its sessions echo each message. */
 final class ServerFixture implements AutoCloseable {
+    static final int READY_MILLIS = 1_000;
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final int TIMEOUT_MILLIS = Math.toIntExact(TIMEOUT.toMillis());
     static final OfficeReport REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
@@ -48,7 +49,7 @@ final class ServerFixture implements AutoCloseable {
     final SecurityStore security;
     final TokenStore tokens;
     final AtomicInteger openSessionCount = new AtomicInteger();
-    volatile boolean ready = true;
+
     volatile AdminHandler adminHandler = (json, parts) -> parts.accept(json);
 
     private final Source source;
@@ -148,8 +149,8 @@ final class ServerFixture implements AutoCloseable {
 
     private final class EchoAcceptor implements SessionAcceptor {
         @Override
-        public boolean isReady() {
-            return ready;
+        public boolean hasBeenReady(Duration duration) {
+            return duration.toMillis() <= READY_MILLIS;
         }
 
         @Override
