@@ -7,10 +7,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** A row's key on one line: its values separated by commas, and quoted as in CSV where they need it. */
+/** A row's key on one line: its values separated by commas and optional spaces, and quoted as in CSV where they need it. */
 public final class KeyText {
-    private static final Pattern PLAIN_VALUE = Pattern.compile("[^,\"]+");
-    private static final Pattern FIELD = Pattern.compile("\\G(?:\"((?:[^\"]++|\"\")*+)\"|([^,\"][^,]*+|))(,|\\z)");
+    private static final Pattern PLAIN_VALUE = Pattern.compile("[^ ,\"][^,\"]*");
+    private static final Pattern FIELD = Pattern.compile("\\G(?:\"((?:[^\"]++|\"\")*+)\"|([^,\"][^,]*+|))(, *+|\\z)");
 
     private KeyText() {}
 

@@ -116,6 +116,6 @@ getElement('explain-form').addEventListener('submit', (event) => {
   event.preventDefault();
   loadPanel('explanation', 'explain', Object.fromEntries(new FormData(event.target)), ({ inSlice, lines }) => [
     inSlice ? createBadge('in the slice', 'good') : createBadge('not in the slice', 'inactive'),
-    createElement('pre', {}, lines.join('\n')),
+    createElement('ol', {}, ...lines.map((line) => createElement('li', {}, line))),
   ]);
 });
