@@ -11,7 +11,7 @@ import dev.slicerelay.office.RejectedException;
 import dev.slicerelay.office.RelayLink;
 import dev.slicerelay.office.Spool;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.OfficeDatabases;
+import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
