@@ -1,6 +1,7 @@
 package dev.slicerelay.store;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * Allocates blocks of up to one chunk from a {@link PagedArray}, with a free list for each of four size classes per power
@@ -75,15 +76,15 @@ final class BlockHeap {
     }
 
     /** Returns the byte offset of {@code block} in its chunk. */
-    static long getOffset(int block) {
+    static int getOffset(int block) {
         return PagedArray.toChunkOffset((long) block * Long.BYTES);
     }
 
-    MemorySegment getChunk(int block) {
+    ByteBuffer getChunk(int block) {
         return array.getChunk((long) block * Long.BYTES);
     }
 
-    MemorySegment editChunk(int block, int byteCount) {
+    ByteBuffer editChunk(int block, int byteCount) {
         return array.editChunk((long) block * Long.BYTES, byteCount);
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import java.nio.ByteBuffer;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
@@ -24,14 +26,13 @@ import java.util.zip.CRC32C;
 final class LogSegment implements AutoCloseable {
     static final String FILE_PREFIX = "images-";
     static final int MAX_FRAME_OVERHEAD = 9;
-    private static final ValueLayout.OfInt CHECKSUM_LAYOUT =
-            ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    
 
     final int number;
     final Path path;
     private final long salt;
     private final Arena arena;
-    private final MemorySegment mapping;
+    private final ByteBuffer mapping;
 
     /** The end of the last frame, which may still be buffered. */
     int usedBytes;
@@ -51,7 +52,7 @@ final class LogSegment implements AutoCloseable {
                 throw new MalformedDataException(path + " has " + channel.size() + " bytes, expected " + capacity);
             }
             arena = Arena.ofShared();
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena);
+            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         }
     }
 
@@ -81,7 +82,7 @@ final class LogSegment implements AutoCloseable {
     }
 
     int getCapacity() {
-        return (int) mapping.byteSize();
+        return mapping.capacity();
     }
 
     /** Adds the segment's next frame to {@code output}, which the caller writes to the file, and returns its size. */
@@ -103,8 +104,8 @@ final class LogSegment implements AutoCloseable {
         int length = readLength(offset);
         int bodyOffset = offset + getVarintBytes(length);
         byte[] body = new byte[length];
-        MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, bodyOffset, body, 0, length);
-        if (mapping.get(CHECKSUM_LAYOUT, (long) bodyOffset + length) != computeChecksum(offset, body, length)) {
+        mapping.get(bodyOffset, body);
+        if (mapping.getInt(bodyOffset + length) != computeChecksum(offset, body, length)) {
             throw new MalformedDataException("the record at offset " + offset + " of " + path + " fails its checksum");
         }
         return body;
@@ -117,9 +118,9 @@ final class LogSegment implements AutoCloseable {
 
     private int readLength(int offset) {
         long length = 0;
-        long remaining = mapping.byteSize() - offset - Integer.BYTES;
+        int remaining = mapping.capacity() - offset - Integer.BYTES;
         for (int index = 0; index < 5 && index < remaining; index++) {
-            byte next = mapping.get(ValueLayout.JAVA_BYTE, (long) offset + index);
+            byte next = mapping.get(offset + index);
             length |= (next & 0x7FL) << (7 * index);
             if (next >= 0) {
                 if (length > 0 && length < remaining - index) {

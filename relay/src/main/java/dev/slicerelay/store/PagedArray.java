@@ -1,9 +1,10 @@
 package dev.slicerelay.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import java.nio.ByteOrder;
+
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,8 @@ public final class PagedArray {
     static final int CHUNK_BYTES = 1 << CHUNK_SHIFT;
 
     private final PagedMemory memory;
-    private volatile MemorySegment[] chunks = {MemorySegment.NULL};
+    /** Buffers and not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md). */
+    private volatile ByteBuffer[] chunks = {MemorySegment.NULL.asByteBuffer()};
     private long capacity;
     private boolean[] dirtyPages = new boolean[0];
     private @Nullable IntConsumer beforeFirstWrite;
@@ -32,24 +34,24 @@ public final class PagedArray {
 
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
-        return offset < capacity ? getChunk(offset).get(JAVA_INT_UNALIGNED, toChunkOffset(offset)) : 0;
+        return offset < capacity ? getChunk(offset).getInt(toChunkOffset(offset)) : 0;
     }
 
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
-        getChunk(offset).set(JAVA_INT_UNALIGNED, toChunkOffset(offset), value);
+        getChunk(offset).putInt(toChunkOffset(offset), value);
     }
 
     public long getLong(long index) {
         long offset = index * Long.BYTES;
-        return offset < capacity ? getChunk(offset).get(JAVA_LONG_UNALIGNED, toChunkOffset(offset)) : 0;
+        return offset < capacity ? getChunk(offset).getLong(toChunkOffset(offset)) : 0;
     }
 
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
-        getChunk(offset).set(JAVA_LONG_UNALIGNED, toChunkOffset(offset), value);
+        getChunk(offset).putLong(toChunkOffset(offset), value);
     }
 
     /** Allocates at least the first {@code byteCount} bytes. */
@@ -58,15 +60,15 @@ public final class PagedArray {
             // The first chunk grows by copying, so that a small table needs little memory.
             int size =
                     byteCount <= PAGE_BYTES ? PAGE_BYTES : byteCount <= 4 * PAGE_BYTES ? 4 * PAGE_BYTES : CHUNK_BYTES;
-            chunks = new MemorySegment[] {memory.allocateBytes(size).copyFrom(chunks[0])};
+            chunks = new ByteBuffer[] {toBuffer(memory.allocateBytes(size).copyFrom(MemorySegment.ofBuffer(chunks[0])))};
             capacity = size;
         }
         if (byteCount > capacity) {
             int chunkCount = (int) Math.ceilDiv(byteCount, CHUNK_BYTES);
-            MemorySegment[] grown = chunkCount > chunks.length ? Arrays.copyOf(chunks, 2 * chunkCount) : chunks;
+            ByteBuffer[] grown = chunkCount > chunks.length ? Arrays.copyOf(chunks, 2 * chunkCount) : chunks;
             MemorySegment added = memory.allocateBytes((long) chunkCount * CHUNK_BYTES - capacity);
             for (long offset = 0; offset < added.byteSize(); offset += CHUNK_BYTES) {
-                grown[(int) ((capacity + offset) >> CHUNK_SHIFT)] = added.asSlice(offset, CHUNK_BYTES);
+                grown[(int) ((capacity + offset) >> CHUNK_SHIFT)] = toBuffer(added.asSlice(offset, CHUNK_BYTES));
             }
             chunks = grown;
             capacity += added.byteSize();
@@ -76,17 +78,21 @@ public final class PagedArray {
         }
     }
 
-    static long toChunkOffset(long offset) {
-        return offset & (CHUNK_BYTES - 1);
+    private static ByteBuffer toBuffer(MemorySegment segment) {
+        return segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static int toChunkOffset(long offset) {
+        return (int) offset & (CHUNK_BYTES - 1);
     }
 
     /** Returns the chunk that contains the byte at {@code offset}, for reading. */
-    MemorySegment getChunk(long offset) {
+    ByteBuffer getChunk(long offset) {
         return chunks[(int) (offset >> CHUNK_SHIFT)];
     }
 
     /** Returns the chunk that contains {@code byteCount} bytes at {@code offset}, for writing those bytes. */
-    MemorySegment editChunk(long offset, int byteCount) {
+    ByteBuffer editChunk(long offset, int byteCount) {
         for (int page = (int) (offset >> PAGE_SHIFT); page <= (offset + byteCount - 1) >> PAGE_SHIFT; page++) {
             markDirty(page);
         }
@@ -99,7 +105,7 @@ public final class PagedArray {
 
     MemorySegment getPage(int page) {
         long offset = (long) page << PAGE_SHIFT;
-        return getChunk(offset).asSlice(toChunkOffset(offset), PAGE_BYTES);
+        return MemorySegment.ofBuffer(getChunk(offset)).asSlice(toChunkOffset(offset), PAGE_BYTES);
     }
 
     /** Returns which pages were modified since the last call. {@code listener} is called before each page's next write. */

@@ -1,8 +1,8 @@
 package dev.slicerelay.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * Multisets of set ids, from which a parent computes the union of its children's sets without visiting the children. The
@@ -87,11 +87,11 @@ public final class SetMultisets {
             length = Math.min(-entries[1], 2);
             return true;
         }
-        MemorySegment chunk = heap.getChunk(handle);
-        long offset = BlockHeap.getOffset(handle);
-        length = chunk.get(JAVA_INT_UNALIGNED, offset);
-        if (length > 0) {
-            MemorySegment.copy(chunk, JAVA_INT_UNALIGNED, offset + Integer.BYTES, entries, 0, length);
+        ByteBuffer chunk = heap.getChunk(handle);
+        int offset = BlockHeap.getOffset(handle);
+        length = chunk.getInt(offset);
+        for (int index = 0; index < length; index++) {
+            entries[index] = chunk.getInt(offset + (1 + index) * Integer.BYTES);
         }
         return length > 0;
     }
@@ -120,9 +120,11 @@ public final class SetMultisets {
         if (block <= 0) {
             block = heap.allocateBlock(byteCount);
         }
-        MemorySegment chunk = heap.editChunk(block, byteCount);
-        chunk.set(JAVA_INT_UNALIGNED, BlockHeap.getOffset(block), length);
-        MemorySegment.copy(entries, 0, chunk, JAVA_INT_UNALIGNED, BlockHeap.getOffset(block) + Integer.BYTES, length);
+        ByteBuffer chunk = heap.editChunk(block, byteCount);
+        chunk.putInt(BlockHeap.getOffset(block), length);
+        for (int index = 0; index < length; index++) {
+            chunk.putInt(BlockHeap.getOffset(block) + (1 + index) * Integer.BYTES, entries[index]);
+        }
         return block;
     }
 

@@ -1,10 +1,8 @@
 package dev.slicerelay.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
@@ -54,15 +52,15 @@ public final class SetStore implements OfficeSets {
             return slot >= 0 && (set == ALL || set == getSingleton(slot));
         }
         int block = set - FIRST_STORED_SET;
-        MemorySegment chunk = heap.getChunk(block);
-        long offset = BlockHeap.getOffset(block) + HEADER_BYTES;
-        int length = chunk.get(JAVA_INT_UNALIGNED, offset - Integer.BYTES);
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int length = chunk.getInt(offset - Integer.BYTES);
         if (length > 0) {
-            long word = Integer.toUnsignedLong(slot) / Long.SIZE;
-            return word < length && (chunk.get(JAVA_LONG_UNALIGNED, offset + word * Long.BYTES) & (1L << slot)) != 0;
+            int word = slot >>> 6;
+            return word < length && (chunk.getLong(offset + word * Long.BYTES) & (1L << slot)) != 0;
         }
         for (int index = 0; index < -length; index++) {
-            int member = chunk.get(JAVA_CHAR_UNALIGNED, offset + (long) index * Character.BYTES);
+            int member = chunk.getChar(offset + index * Character.BYTES);
             if (member >= slot) {
                 return member == slot;
             }
@@ -85,14 +83,14 @@ public final class SetStore implements OfficeSets {
             return;
         }
         int block = set - FIRST_STORED_SET;
-        MemorySegment chunk = heap.getChunk(block);
-        long offset = BlockHeap.getOffset(block) + HEADER_BYTES;
-        int length = Math.min(chunk.get(JAVA_INT_UNALIGNED, offset - Integer.BYTES), words.length);
+        ByteBuffer chunk = heap.getChunk(block);
+        int offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int length = Math.min(chunk.getInt(offset - Integer.BYTES), words.length);
         for (int index = 0; index < length; index++) {
-            words[index] |= chunk.get(JAVA_LONG_UNALIGNED, offset + (long) index * Long.BYTES);
+            words[index] |= chunk.getLong(offset + index * Long.BYTES);
         }
         for (int index = 0; index < -length; index++) {
-            addSlot(chunk.get(JAVA_CHAR_UNALIGNED, offset + (long) index * Character.BYTES), words);
+            addSlot(chunk.getChar(offset + index * Character.BYTES), words);
         }
     }
 
@@ -118,18 +116,19 @@ public final class SetStore implements OfficeSets {
         // A list is slower to decode, so it is used only where it halves the size.
         int length = memberCount <= 2 * usedWords ? -memberCount : usedWords;
         int block = heap.allocateBlock(getByteCount(length));
-        MemorySegment chunk = heap.editChunk(block, getByteCount(length));
-        long offset = BlockHeap.getOffset(block);
-        chunk.set(JAVA_INT_UNALIGNED, offset, 0);
-        chunk.set(JAVA_INT_UNALIGNED, offset + Integer.BYTES, length);
+        ByteBuffer chunk = heap.editChunk(block, getByteCount(length));
+        int offset = BlockHeap.getOffset(block);
+        chunk.putInt(offset, 0);
+        chunk.putInt(offset + Integer.BYTES, length);
         offset += HEADER_BYTES;
         if (length > 0) {
-            MemorySegment.copy(words, 0, chunk, JAVA_LONG_UNALIGNED, offset, length);
+            for (int index = 0; index < length; index++) {
+                chunk.putLong(offset + index * Long.BYTES, words[index]);
+            }
         } else {
             for (int index = 0; index < usedWords; index++) {
                 for (long word = words[index]; word != 0; word &= word - 1) {
-                    chunk.set(
-                            JAVA_CHAR_UNALIGNED, offset, (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word)));
+                    chunk.putChar(offset, (char) (index * Long.SIZE + Long.numberOfTrailingZeros(word)));
                     offset += Character.BYTES;
                 }
             }

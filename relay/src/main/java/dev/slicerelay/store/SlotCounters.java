@@ -1,8 +1,8 @@
 package dev.slicerelay.store;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * The large form of a multiset of office sets: for each slot, the number of sets that contain it. The counters are
@@ -31,8 +31,7 @@ final class SlotCounters {
     int createBlock(int planeCount) {
         int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
         int block = heap.allocateBlock(byteCount);
-        heap.editChunk(block, byteCount)
-                .asSlice(BlockHeap.getOffset(block), byteCount)
+        MemorySegment.ofBuffer(heap.editChunk(block, byteCount)).asSlice(BlockHeap.getOffset(block), byteCount)
                 .fill((byte) 0);
         heap.setInt(block, PLANE_COUNT, -planeCount);
         heap.setInt(block, WORD_COUNT, sets.getWordCount());
@@ -59,7 +58,7 @@ final class SlotCounters {
         int wordCount = sets.getWordCount();
         int planeCount = -heap.getInt(oldBlock, PLANE_COUNT);
         int block = heap.getInt(oldBlock, WORD_COUNT) < wordCount ? resizeBlock(oldBlock, planeCount) : oldBlock;
-        MemorySegment chunk = heap.editChunk(block, HEADER_BYTES + planeCount * wordCount * Long.BYTES);
+        ByteBuffer chunk = heap.editChunk(block, HEADER_BYTES + planeCount * wordCount * Long.BYTES);
         System.arraycopy(delta.changedWords, 0, carries, 0, wordCount);
         for (int plane = 0; ; plane++) {
             if (plane == planeCount) {
@@ -73,11 +72,11 @@ final class SlotCounters {
     }
 
     /** Toggles the carried bits of one plane. An increment carries on from a set bit, and a decrement from a clear bit. */
-    private boolean addCarries(MemorySegment chunk, long offset, int wordCount, long[] decremented) {
+    private boolean addCarries(ByteBuffer chunk, int offset, int wordCount, long[] decremented) {
         long remaining = 0;
         for (int index = 0; index < wordCount; index++) {
-            long word = chunk.get(JAVA_LONG_UNALIGNED, offset + (long) index * Long.BYTES);
-            chunk.set(JAVA_LONG_UNALIGNED, offset + (long) index * Long.BYTES, word ^ carries[index]);
+            long word = chunk.getLong(offset + index * Long.BYTES);
+            chunk.putLong(offset + index * Long.BYTES, word ^ carries[index]);
             carries[index] &= word ^ decremented[index];
             remaining |= carries[index];
         }
@@ -90,12 +89,12 @@ final class SlotCounters {
             return;
         }
         long[] words = union.editWords();
-        MemorySegment chunk = heap.getChunk(block);
+        ByteBuffer chunk = heap.getChunk(block);
         int wordCount = heap.getInt(block, WORD_COUNT);
         for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
-            long offset = getPlaneOffset(block, plane, wordCount);
+            int offset = getPlaneOffset(block, plane, wordCount);
             for (int index = 0; index < wordCount; index++) {
-                words[index] |= chunk.get(JAVA_LONG_UNALIGNED, offset + (long) index * Long.BYTES);
+                words[index] |= chunk.getLong(offset + index * Long.BYTES);
             }
         }
     }
@@ -106,19 +105,15 @@ final class SlotCounters {
         heap.setInt(block, ALL_COUNT, heap.getInt(oldBlock, ALL_COUNT));
         int oldWordCount = heap.getInt(oldBlock, WORD_COUNT);
         for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) {
-            MemorySegment.copy(
-                    heap.getChunk(oldBlock),
-                    getPlaneOffset(oldBlock, plane, oldWordCount),
-                    heap.getChunk(block),
-                    getPlaneOffset(block, plane, sets.getWordCount()),
-                    (long) oldWordCount * Long.BYTES);
+            heap.getChunk(block).put(getPlaneOffset(block, plane, sets.getWordCount()), heap.getChunk(oldBlock), getPlaneOffset(oldBlock, plane, oldWordCount),
+                    oldWordCount * Long.BYTES);
         }
         heap.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;
     }
 
-    private static long getPlaneOffset(int block, int plane, int wordCount) {
-        return BlockHeap.getOffset(block) + HEADER_BYTES + (long) plane * wordCount * Long.BYTES;
+    private static int getPlaneOffset(int block, int plane, int wordCount) {
+        return BlockHeap.getOffset(block) + HEADER_BYTES + plane * wordCount * Long.BYTES;
     }
 
     private int getByteCount(int block) {

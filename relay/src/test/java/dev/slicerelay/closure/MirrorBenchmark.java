@@ -1,5 +1,15 @@
 package dev.slicerelay.closure;
 
+import java.nio.file.Files;
+
+import java.time.Duration;
+import java.util.concurrent.ForkJoinPool;
+import java.io.IOException;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.LedgerOptions;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.ReentrantLock;
+
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
@@ -13,13 +23,14 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Measures a mirror of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. */
+/** Measures a mirror of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. It builds the store unless the directory exists. */
 public final class MirrorBenchmark {
     private static final int BATCH_SIZE = 2000;
 
     private final SyntheticFinvale data;
     private final Mirror mirror;
     private final SplittableRandom random = new SplittableRandom(1);
+    private @Nullable Ledger ledger;
     private long version;
 
     private MirrorBenchmark(SyntheticFinvale data, Mirror mirror) {
@@ -27,21 +38,23 @@ public final class MirrorBenchmark {
         this.mirror = mirror;
     }
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
         Definition definition = SyntheticFinvale.createDefinition();
-        try (Mirror mirror = Mirror.create(directory, definition)) {
-            new MirrorBenchmark(data, mirror).runPhases();
-        }
-        measurePhase("open and close", () -> {
-            try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-                return mirror.getRowCount();
+        if (!Files.exists(directory)) {
+            try (Mirror mirror = Mirror.create(directory, definition)) {
+                new MirrorBenchmark(data, mirror).measureBuild();
             }
-        });
+        }
+        long startNanos = System.nanoTime();
+        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+            System.out.printf(Locale.ROOT, "open: %.3f s%n", (System.nanoTime() - startNanos) / 1e9);
+            new MirrorBenchmark(data, mirror).measureChanges(directory.resolve("ledger"));
+        }
     }
 
-    private void runPhases() {
+    private void measureBuild() {
         measurePhase("generate and load", () -> {
             data.loadInto(mirror);
             return mirror.getRowCount();
@@ -49,19 +62,31 @@ public final class MirrorBenchmark {
         measurePhase("bulk closure", () -> commitBatch() + mirror.getRowCount());
         printMemory();
         measureCheckpoint();
-        for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
-            data.moveList(mirror, list, true);
-            measurePhase("move list " + list, this::commitBatch);
         }
+
+    private void measureChanges(Path ledgerDirectory) throws IOException {
+        ledger = new Ledger(
+                mirror,
+                mirror.getStoreId(),
+                mirror.getPosition(),
+                new ReentrantLock(),
+                ledgerDirectory,
+                LedgerOptions.createDefault(Duration.ofDays(1), ForkJoinPool.commonPool()));
         for (int run = 0; run < 3; run++) {
             measurePhase("mixed changes", () -> runBatches(250, this::writeMixedChange));
         }
+        for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
+            data.moveList(mirror, list, true);
+            measurePhase("move list " + list, this::commitMove);
+            data.moveList(mirror, list, false);
+            commitBatch();
+        }
+        measurePhase("move 10,000 customers", this::moveCustomers);
         measurePhase("children of one product", () -> runBatches(500, () -> insertOrderLine(0)));
         measurePhase(
                 "empty batches",
                 () -> LongStream.range(0, 100_000).map(_ -> 1 + commitBatch()).sum());
         printMemory();
-        measureCheckpoint();
     }
 
     /** Commits small batches during a checkpoint, and prints the longest time for which the writer was busy. */
@@ -120,12 +145,33 @@ public final class MirrorBenchmark {
         return ((long) Math.pow((double) rowCount, random.nextDouble())) * 2_654_435_761L % rowCount;
     }
 
+    private long moveCustomers() {
+        for (int count = 0; count < 10_000; count++) {
+            long id = random.nextLong(data.getRowCount(Entity.CUSTOMER));
+            long office = random.nextLong(data.getRowCount(Entity.BRANCH));
+            mirror.upsertRow(Entity.CUSTOMER.ordinal(), SyntheticFinvale.encodeRow(id, ++version, office));
+        }
+        return commitBatch();
+    }
+
+    private long commitMove() {
+        long startNanos = System.nanoTime();
+        return commitBatch(() ->
+                System.out.printf(Locale.ROOT, "published after %.3f s, ", (System.nanoTime() - startNanos) / 1e9));
+    }
+
     private long commitBatch() {
-        int entryCount = mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0))
-                .size();
+        return commitBatch(() -> {});
+    }
+
+    private long commitBatch(Runnable onPublished) {
+        ChangeSet changes = mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
+        if (ledger != null) {
+            ledger.appendBatch(mirror.getPosition(), changes, onPublished);
+        }
         mirror.releaseHorizons(
                 mirror.getPosition().horizon() - 1, mirror.getPosition().horizon() - 1);
-        return entryCount;
+        return changes.size();
     }
 
     private void printMemory() {
