@@ -6,13 +6,14 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.Prefetcher;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the indexes, edges and office sets of a load in whole-table passes. Indexing and linking run in parallel. */
 final class BulkClosure {
@@ -74,23 +75,31 @@ final class BulkClosure {
         List<ReferenceKey> encoders =
                 table.edges.stream().map(Edge::createEncoder).toList();
         var evaluators = table.masks.stream().map(RuleMask::createEvaluator).toList();
-        byte[][] previousKeys = new byte[encoders.size()][];
-        for (int row = fromRow; row < toRow; row++) {
-            reader.wrap(table.readImage(row));
-            for (int index = 0; index < encoders.size(); index++) {
-                Edge edge = table.edges.get(index);
-                byte[] key = encoders.get(index).encodeChild(reader);
-                if (key != null) {
-                    // Siblings are usually adjacent, which saves their look-ups.
-                    int value = Arrays.equals(key, previousKeys[index])
-                            ? edge.getValue(row - 1)
-                            : edge.domain.index().findId(key);
-                    edge.setValue(row, value == NOT_FOUND ? MISSING_VALUE : value);
+        List<List<byte @Nullable []>> keysByEdge = new ArrayList<>();
+        encoders.forEach(_ -> keysByEdge.add(new ArrayList<>()));
+        Prefetcher prefetcher = new Prefetcher();
+        for (int firstRow = fromRow; firstRow < toRow; firstRow += Prefetcher.GROUP_SIZE) {
+            for (int row = firstRow; row < Math.min(toRow, firstRow + Prefetcher.GROUP_SIZE); row++) {
+                reader.wrap(table.readImage(row));
+                for (int index = 0; index < encoders.size(); index++) {
+                    keysByEdge.get(index).add(encoders.get(index).encodeChild(reader));
                 }
-                previousKeys[index] = key;
+                for (int index = 0; index < evaluators.size(); index++) {
+                    table.masks.get(index).setValue(row, evaluators.get(index).applyAsInt(reader));
+                }
             }
-            for (int index = 0; index < evaluators.size(); index++) {
-                table.masks.get(index).setValue(row, evaluators.get(index).applyAsInt(reader));
+            for (int index = 0; index < encoders.size(); index++) {
+                setValues(table.edges.get(index), firstRow, keysByEdge.get(index), prefetcher);
+                keysByEdge.get(index).clear();
+            }
+        }
+    }
+
+    private static void setValues(Edge edge, int firstRow, List<byte @Nullable []> keys, Prefetcher prefetcher) {
+        int[] values = edge.domain.index().findIds(keys, prefetcher);
+        for (int index = 0; index < values.length; index++) {
+            if (keys.get(index) != null) {
+                edge.setValue(firstRow + index, values[index] == NOT_FOUND ? MISSING_VALUE : values[index]);
             }
         }
     }

@@ -8,6 +8,8 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.Prefetcher;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ final class Edge {
 
     private final List<Flow.ToChildren> childFlows = new ArrayList<>();
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
+    private final IntArrayList queuedChildren = new IntArrayList();
+    private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
 
     Edge(Schema schema, ForeignKey foreignKey, KeyDomain domain, PagedMemory memory) {
         this.schema = schema;
@@ -57,6 +61,16 @@ final class Edge {
         return values.getInt(child) - 1;
     }
 
+    /** Continues a chain of children to the value ids that they reference. */
+    Prefetcher followValues(Prefetcher children) {
+        return children.followLinks(values);
+    }
+
+    /** Ends a chain of value ids at the first child in each list. */
+    void prefetchChildren(Prefetcher valueIds) {
+        valueIds.followLinks(firstChildren).followRecords(siblings, 2, 0, -1);
+    }
+
     /** Returns the referenced row, which may be absent, or {@link Slices#NOT_FOUND}. */
     int getParent(int child) {
         int value = getValue(child);
@@ -76,10 +90,33 @@ final class Edge {
         childFlows.forEach(flow -> invalidateChildren(value, flow.target(), true));
     }
 
-    /** Links the child as its {@code columns} say, which are null if it was deleted. */
+    /** Queues the link that the child's {@code columns} describe, which are null if it was deleted. */
     void updateRow(int child, @Nullable Row columns) {
+        queuedChildren.add(child);
+        queuedKeys.add(columns == null ? null : encoder.encodeChild(columns));
+    }
+
+    /** Applies the queued links, of which there may be at most {@link Prefetcher#GROUP_SIZE}. */
+    void applyUpdates(Prefetcher prefetcher) {
+        if (queuedKeys.isEmpty()) {
+            return;
+        }
+        int[] valueIds = domain.index().findIds(queuedKeys, prefetcher);
+        if (!childFlows.isEmpty()) {
+            prefetchChildren(prefetcher.startAt(valueIds, valueIds.length));
+        }
+        parentFlows.forEach(flow -> flow.prefetchMultisets(prefetcher.startAt(valueIds, valueIds.length)));
+        for (int index = 0; index < valueIds.length; index++) {
+            byte[] key = queuedKeys.get(index);
+            boolean isNewValue = key != null && valueIds[index] == NOT_FOUND;
+            moveChild(queuedChildren.getInt(index), isNewValue ? domain.index().findOrAddId(key) : valueIds[index]);
+        }
+        queuedChildren.clear();
+        queuedKeys.clear();
+    }
+
+    private void moveChild(int child, int newValue) {
         int oldValue = getValue(child);
-        int newValue = resolveValue(columns);
         if (oldValue == newValue) {
             return;
         }
@@ -100,8 +137,8 @@ final class Edge {
     }
 
     /** Returns the id of the referenced value, which is created if necessary, or {@link Slices#NOT_FOUND}. */
-    int resolveValue(@Nullable Row columns) {
-        byte[] key = columns == null ? null : encoder.encodeChild(columns);
+    int resolveValue(Row columns) {
+        byte[] key = encoder.encodeChild(columns);
         return key == null ? NOT_FOUND : domain.index().findOrAddId(key);
     }
 

@@ -4,6 +4,7 @@ import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static dev.slicerelay.store.OfficeSets.EMPTY;
 
 import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.SetUnion;
 import java.util.stream.IntStream;
@@ -20,6 +21,12 @@ sealed interface Flow {
 
     /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
     void propagateChange(int row, int oldSet, int newSet);
+
+    /** Loads what {@link #addInput} reads for a chain of rows of the target. */
+    void prefetchInputs(Prefetcher rows);
+
+    /** Loads what {@link #propagateChange} reads for a chain of rows of the source. */
+    default void prefetchOutputs(Prefetcher rows) {}
 
     /** Returns the rows of the source that contribute to a row of the target. It may scan the source. */
     IntStream findSourceRows(int row);
@@ -39,6 +46,11 @@ sealed interface Flow {
         @Override
         public IntStream findSourceRows(int row) {
             return IntStream.of(row);
+        }
+
+        @Override
+        public void prefetchInputs(Prefetcher rows) {
+            source.prefetchSets(rows);
         }
     }
 
@@ -64,6 +76,16 @@ sealed interface Flow {
         @Override
         public IntStream findSourceRows(int row) {
             return IntStream.of(findParent(row)).filter(parent -> parent != NOT_FOUND);
+        }
+
+        @Override
+        public void prefetchInputs(Prefetcher rows) {
+            source.prefetchSets(edge.domain.followOwners(edge.followValues(rows)));
+        }
+
+        @Override
+        public void prefetchOutputs(Prefetcher rows) {
+            edge.prefetchChildren(edge.domain.followValues(rows));
         }
     }
 
@@ -91,6 +113,20 @@ sealed interface Flow {
         @Override
         public void propagateChange(int row, int oldSet, int newSet) {
             replaceSet(edge.getValue(row), oldSet, newSet);
+        }
+
+        @Override
+        public void prefetchInputs(Prefetcher rows) {
+            prefetchMultisets(edge.domain.followValues(rows));
+        }
+
+        @Override
+        public void prefetchOutputs(Prefetcher rows) {
+            prefetchMultisets(edge.followValues(rows));
+        }
+
+        void prefetchMultisets(Prefetcher valueIds) {
+            multisets.prefetchMultisets(valueIds.followValues(handles));
         }
 
         void moveChild(int child, int oldValue, int newValue) {

@@ -6,6 +6,7 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Prefetcher;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,16 @@ sealed interface KeyDomain {
 
     /** Returns the row with this value, which may be absent, or {@link Slices#NOT_FOUND}. */
     int getOwner(int value);
+
+    /** Continues a chain of rows to their value ids. */
+    default Prefetcher followValues(Prefetcher rows) {
+        return this instanceof Secondary secondary ? rows.followLinks(secondary.valuesByRow()) : rows;
+    }
+
+    /** Continues a chain of value ids to their rows. */
+    default Prefetcher followOwners(Prefetcher valueIds) {
+        return this instanceof Secondary secondary ? valueIds.followLinks(secondary.ownersByValue()) : valueIds;
+    }
 
     /** States that a child has stopped referencing {@code value}. */
     void releaseValue(int value);

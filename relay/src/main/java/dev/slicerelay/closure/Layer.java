@@ -2,11 +2,13 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SetUnion;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +17,8 @@ import java.util.List;
  * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
  */
 final class Layer implements AutoCloseable {
+    private static final int MIN_PREFETCHED_ROWS = 4;
+
     final TableGraph table;
 
     /** The {@code all_offices} and {@code office_column} rules. */
@@ -36,6 +40,7 @@ final class Layer implements AutoCloseable {
     private final RowSet invalidRows = new RowSet();
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();
+    private final IntArrayList group = new IntArrayList();
 
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
     private SpillArray savedSets;
@@ -95,9 +100,37 @@ final class Layer implements AutoCloseable {
     boolean evaluateRows() {
         boolean hasWork = !invalidRows.isUnused();
         if (hasWork) {
-            invalidRows.drain(row -> evaluateRow(row, true));
+            invalidRows.drain(row -> {
+                group.add(row);
+                if (group.size() == Prefetcher.GROUP_SIZE) {
+                    evaluateGroup();
+                }
+            });
+            evaluateGroup();
         }
         return hasWork;
+    }
+
+    /** Ends a chain of rows at their sets. */
+    void prefetchSets(Prefetcher rows) {
+        sets.prefetchSets(rows.followValues(setsByRow));
+    }
+
+    private void evaluateGroup() {
+        if (group.size() >= MIN_PREFETCHED_ROWS) {
+            prefetchSets(startPrefetch());
+            table.index.prefetchAddresses(startPrefetch());
+            externalInputs.forEach(flow -> flow.prefetchInputs(startPrefetch()));
+            externalOutputs.forEach(flow -> flow.prefetchOutputs(startPrefetch()));
+        }
+        for (int index = 0; index < group.size(); index++) {
+            evaluateRow(group.getInt(index), true);
+        }
+        group.clear();
+    }
+
+    private Prefetcher startPrefetch() {
+        return storage.getPrefetcher().startAt(group.elements(), group.size());
     }
 
     private void evaluateRow(int row, boolean usesInternalInputs) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SpillArray;
 import java.util.List;
 
@@ -87,6 +89,23 @@ final class PackedChangeSet implements ChangeSet {
     @Override
     public long getNewAddress(int entry) {
         return entries.get(ENTRY_LENGTH * entry + 3);
+    }
+
+    @Override
+    public void prefetchSets(OfficeSets sets, int fromEntry, int toEntry) {
+        Prefetcher prefetcher = new Prefetcher();
+        int[] setIds = new int[Prefetcher.GROUP_SIZE];
+        int count = 0;
+        for (int entry = fromEntry; entry < toEntry; entry++) {
+            if (count == 0 || setIds[count - 2] != getOldSet(entry) || setIds[count - 1] != getNewSet(entry)) {
+                setIds[count++] = getOldSet(entry);
+                setIds[count++] = getNewSet(entry);
+            }
+            if (count == setIds.length || entry + 1 == toEntry) {
+                sets.prefetchSets(prefetcher.startAt(setIds, count));
+                count = 0;
+            }
+        }
     }
 
     @Override

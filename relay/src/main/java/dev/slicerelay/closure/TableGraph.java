@@ -1,6 +1,7 @@
 package dev.slicerelay.closure;
 
 import static dev.slicerelay.store.RowImages.ABSENT;
+import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -9,6 +10,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +46,11 @@ final class TableGraph {
     private final PagedArray stamps;
 
     private final RowSet deletedRows = new RowSet();
+
+    /** The writes that are not applied yet, in order. The image of a delete is null. */
+    private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
+
+    private final List<byte @Nullable []> queuedImages = new ArrayList<>();
     private Layer sliceLayer;
 
     TableGraph(int tableIndex, Table table, Storage storage) {
@@ -90,11 +97,44 @@ final class TableGraph {
     }
 
     void upsertRow(byte[] image) {
-        byte[] key = RowWriter.encodeKey(table, reader.wrap(image));
-        int row = index.findId(key);
-        if (row == KeyIndex.NOT_FOUND) {
-            row = index.addId(key);
+        queueWrite(RowWriter.encodeKey(table, reader.wrap(image)), image);
+    }
+
+    void deleteRow(byte[] key) {
+        queueWrite(key, null);
+    }
+
+    private void queueWrite(byte[] key, byte @Nullable [] image) {
+        queuedKeys.add(key);
+        queuedImages.add(image);
+        if (queuedKeys.size() == Prefetcher.GROUP_SIZE) {
+            applyQueuedWrites();
         }
+    }
+
+    private void applyQueuedWrites() {
+        if (queuedKeys.isEmpty()) {
+            return;
+        }
+        int[] rows = index.findIds(queuedKeys, storage.getPrefetcher());
+        index.prefetchImages(rows);
+        sliceLayer.prefetchSets(storage.getPrefetcher().startAt(rows, rows.length));
+        for (int write = 0; write < rows.length; write++) {
+            byte[] key = requireNonNull(queuedKeys.get(write));
+            byte[] image = queuedImages.get(write);
+            // An earlier write of the group may have added the key.
+            int row = rows[write] == KeyIndex.NOT_FOUND ? index.findId(key) : rows[write];
+            if (image != null) {
+                writeImage(row == KeyIndex.NOT_FOUND ? index.addId(key) : row, image);
+            } else if (row != KeyIndex.NOT_FOUND) {
+                deletedRows.add(row);
+            }
+        }
+        queuedKeys.clear();
+        queuedImages.clear();
+    }
+
+    private void writeImage(int row, byte[] image) {
         deletedRows.remove(row);
         long oldAddress = index.getAddress(row);
         long horizon = storage.getPosition().horizon() + 1;
@@ -104,14 +144,8 @@ final class TableGraph {
         }
     }
 
-    void deleteRow(byte[] key) {
-        int row = index.findId(key);
-        if (row != KeyIndex.NOT_FOUND) {
-            deletedRows.add(row);
-        }
-    }
-
     void deleteAllRows() {
+        applyQueuedWrites();
         for (int row = 0; row < getRowLimit(); row++) {
             deletedRows.add(row);
         }
@@ -119,6 +153,7 @@ final class TableGraph {
 
     /** Deletes the rows for which a delete was the batch's last write. */
     void applyDeletes() {
+        applyQueuedWrites();
         deletedRows.drain(row -> {
             if (index.getAddress(row) != ABSENT) {
                 changes.recordRow(row, index.getAddress(row), sliceLayer.getSet(row));
@@ -143,6 +178,9 @@ final class TableGraph {
                 index.restoreAddress(row, oldAddress);
             } else {
                 linkRow(row, columns, isUpdate);
+            }
+            if ((entry + 1) % Prefetcher.GROUP_SIZE == 0 || entry + 1 == changes.size()) {
+                edges.forEach(edge -> edge.applyUpdates(storage.getPrefetcher()));
             }
         }
     }

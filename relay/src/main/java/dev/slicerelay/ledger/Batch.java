@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Batch {
     private static final int MIN_BLOCK_SIZE = 8;
     private static final int MAX_BLOCK_COUNT = 2048;
+    private static final int PREFETCHED_BLOCK_COUNT = 4;
 
     private final Position position;
     private final ChangeSet changes;
@@ -35,6 +36,9 @@ final class Batch {
         long[] words = new long[Math.ceilDiv(slices.getSlotLimit(), Long.SIZE)];
         blockOffices = new long[words.length * blockCount];
         for (int block = 0; block < blockCount; block++) {
+            if (block % PREFETCHED_BLOCK_COUNT == 0) {
+                changes.prefetchSets(sets, block * blockSize, getBlockEnd(block + PREFETCHED_BLOCK_COUNT - 1));
+            }
             indexBlock(block, words);
         }
     }

@@ -9,7 +9,6 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the events of one kind from a batch, and assigns each to a partition of the membership log. */
@@ -18,6 +17,9 @@ final class MembershipRecorder {
     private static final int MAX_NEW_PARTITION_COUNT = 64;
 
     private static final int MAX_NARROW_AUDIENCE_SIZE = 2;
+
+    /** The number of entries whose sets and images stay cached while both kinds of event are derived. */
+    private static final int WINDOW_SIZE = 1024;
 
     private final MembershipLog log;
     private final Slices slices;
@@ -29,6 +31,9 @@ final class MembershipRecorder {
     private int lastOldSet = OfficeSets.EMPTY;
     private int lastNewSet = OfficeSets.EMPTY;
     private BitSet lastAudience = new BitSet();
+    private int lastTable = -1;
+    private int newPartitionCount;
+    private BitSet sharedAudience = new BitSet();
 
     private MembershipRecorder(MembershipLog log, Slices slices, ChangeSet changes, long horizon, LogEvent.Kind kind) {
         this.log = log;
@@ -48,24 +53,43 @@ final class MembershipRecorder {
             log.appendEvent(
                     new LogEvent(position.horizon(), LogEvent.Kind.OFFICE_TOGGLED, 0, new byte[0], 0), audience, null);
         }
-        for (LogEvent.Kind kind : List.of(LogEvent.Kind.GAIN, LogEvent.Kind.LOSS)) {
-            MembershipRecorder recorder = new MembershipRecorder(log, slices, changes, position.horizon(), kind);
-            int start = 0;
-            for (int entry = 1; entry <= changes.size(); entry++) {
-                if (entry == changes.size() || changes.getTable(entry) != changes.getTable(start)) {
-                    recorder.recordTable(changes.getTable(start), start, entry);
-                    start = entry;
-                }
+        MembershipRecorder gains = new MembershipRecorder(log, slices, changes, position.horizon(), LogEvent.Kind.GAIN);
+        MembershipRecorder losses =
+                new MembershipRecorder(log, slices, changes, position.horizon(), LogEvent.Kind.LOSS);
+        int start = 0;
+        for (int entry = 1; entry <= changes.size(); entry++) {
+            if (entry == changes.size()
+                    || entry - start == WINDOW_SIZE
+                    || changes.getTable(entry) != changes.getTable(start)) {
+                prefetchWindow(slices, changes, start, entry);
+                gains.recordWindow(changes.getTable(start), start, entry);
+                losses.recordWindow(changes.getTable(start), start, entry);
+                start = entry;
             }
         }
     }
 
-    private void recordTable(int table, int start, int end) {
+    private static void prefetchWindow(Slices slices, ChangeSet changes, int start, int end) {
+        changes.prefetchSets(slices.getSets(), start, end);
+        long[] addresses = new long[end - start];
+        for (int entry = start; entry < end; entry++) {
+            if (changes.getOldSet(entry) != changes.getNewSet(entry)) {
+                addresses[entry - start] = changes.getOldAddress(entry);
+            }
+        }
+        slices.getImages().prefetchImages(addresses);
+    }
+
+    private void recordWindow(int table, int start, int end) {
+        if (table != lastTable) {
+            lastTable = table;
+            newPartitionCount = 0;
+            sharedAudience = new BitSet();
+        }
         Table definition = slices.getDefinition().schema().getTable(table);
         RowImages images = slices.getImages();
         RowReader reader = new RowReader(definition.columns());
-        BitSet sharedAudience = null;
-        int newPartitionCount = 0;
+        boolean isWindowUnited = false;
         for (int entry = start; entry < end; entry++) {
             BitSet audience = findAudience(entry);
             if (audience == null) {
@@ -83,9 +107,12 @@ final class MembershipRecorder {
                     || ++newPartitionCount <= MAX_NEW_PARTITION_COUNT) {
                 log.appendEvent(event, audience, null);
             } else {
-                if (sharedAudience == null) {
-                    sharedAudience =
+                if (!isWindowUnited) {
+                    BitSet union =
                             new MembershipRecorder(log, slices, changes, horizon, kind).uniteAudiences(entry, end);
+                    union.or(sharedAudience);
+                    sharedAudience = union;
+                    isWindowUnited = true;
                 }
                 log.appendEvent(event, sharedAudience, offices);
             }

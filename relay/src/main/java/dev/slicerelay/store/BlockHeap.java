@@ -1,6 +1,5 @@
 package dev.slicerelay.store;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**
@@ -73,6 +72,10 @@ final class BlockHeap {
         int sum = getInt(block, index) + delta;
         setInt(block, index, sum);
         return sum;
+    }
+
+    void prefetchBlocks(Prefetcher ids, int firstId, int lineCount) {
+        ids.loadBlocks(array, firstId, lineCount);
     }
 
     /** Returns the byte offset of {@code block} in its chunk. */

@@ -30,6 +30,17 @@ final class HashChains {
         return findInChain(buckets.getInt(getBucket(hash)) - 1, hash);
     }
 
+    /** Loads the first nodes of the chains of {@code count} hashes, which it overwrites. */
+    void prefetchChains(int[] hashes, int count, Prefetcher prefetcher) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = getBucket(hashes[index]);
+        }
+        prefetcher.startAt(hashes, count).followLinks(buckets);
+        for (int depth = 0; depth < 2 * IDS_PER_BUCKET; depth++) {
+            prefetcher.followRecords(nodes, 2, 1, -1);
+        }
+    }
+
     /** Returns the next id with the same hash as {@code id}, or -1. */
     int findNext(int id) {
         return findInChain(getNext(id), getHash(id));

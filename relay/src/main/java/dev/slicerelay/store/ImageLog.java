@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,22 @@ final class ImageLog implements RowImages, AutoCloseable {
     @Override
     public long getCreatedHorizon(long address) {
         return readRecord(address).createdHorizon();
+    }
+
+    @Override
+    public void prefetchImages(long[] addresses) {
+        // The look-ups have a loop of their own, because their mispredicted branches would serialize the loads.
+        LogSegment[] owners = new LogSegment[addresses.length];
+        Arrays.setAll(owners, index -> segments.get((int) (addresses[index] >>> 32)));
+        try {
+            for (int index = 0; index < addresses.length; index++) {
+                if (owners[index] != null) {
+                    addresses[index] = owners[index].prefetchFrame((int) addresses[index]);
+                }
+            }
+        } catch (InternalError e) {
+            throw recordDamage(new MalformedDataException("cannot read the image log in " + directory, e));
+        }
     }
 
     LogRecord readRecord(long address) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps keys to dense ids, and each id to a record of the image log. The record is the row's image, or only the key if
@@ -75,7 +76,50 @@ public final class KeyIndex {
 
     /** Returns the id of {@code key}, or {@link #NOT_FOUND}. Several threads may call it while none writes. */
     public int findId(byte[] key) {
-        long hash = hashKey(key);
+        return findId(key, hashKey(key));
+    }
+
+    /**
+     * As {@link #findId(byte[])} for at most {@link Prefetcher#GROUP_SIZE} keys, and faster. A null key is not found.
+     */
+    public int[] findIds(List<byte @Nullable []> keys, Prefetcher prefetcher) {
+        long[] hashes = new long[keys.size()];
+        int[] ids = new int[keys.size()];
+        for (int index = 0; index < ids.length; index++) {
+            byte[] key = keys.get(index);
+            hashes[index] = key == null ? 0 : hashKey(key);
+            ids[index] = (int) hashes[index];
+        }
+        chains.prefetchChains(ids, ids.length, prefetcher);
+        if (hasInexactHashes.get() != 0) {
+            Arrays.setAll(ids, index -> chains.findFirst((int) hashes[index]));
+            prefetchImages(ids);
+        }
+        for (int index = 0; index < ids.length; index++) {
+            byte[] key = keys.get(index);
+            // Siblings are usually adjacent, which saves their look-ups.
+            boolean isRepeated =
+                    index > 0 && hashes[index] == hashes[index - 1] && Arrays.equals(key, keys.get(index - 1));
+            ids[index] = key == null ? NOT_FOUND : isRepeated ? ids[index - 1] : findId(key, hashes[index]);
+        }
+        return ids;
+    }
+
+    /** Ends a chain of ids at their addresses. */
+    public void prefetchAddresses(Prefetcher ids) {
+        ids.followRecords(entries, 2, 0, 0);
+    }
+
+    /** Loads the start of the record of each id that is not {@link #NOT_FOUND}. */
+    public void prefetchImages(int[] ids) {
+        long[] addresses = new long[ids.length];
+        for (int index = 0; index < ids.length; index++) {
+            addresses[index] = ids[index] == NOT_FOUND ? RowImages.ABSENT : entries.getLong(ids[index]) & ADDRESS_MASK;
+        }
+        log.prefetchImages(addresses);
+    }
+
+    private int findId(byte[] key, long hash) {
         boolean isExact = hash < INEXACT_HASH && hasInexactHashes.get() == 0;
         int id = chains.findFirst((int) hash);
         while (id != NOT_FOUND && !isExact && !Arrays.equals(key, readKey(id))) {

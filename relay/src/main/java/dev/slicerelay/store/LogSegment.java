@@ -1,7 +1,5 @@
 package dev.slicerelay.store;
 
-import java.nio.ByteBuffer;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
@@ -9,8 +7,7 @@ import dev.slicerelay.model.MalformedDataException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -26,7 +23,6 @@ import java.util.zip.CRC32C;
 final class LogSegment implements AutoCloseable {
     static final String FILE_PREFIX = "images-";
     static final int MAX_FRAME_OVERHEAD = 9;
-    
 
     final int number;
     final Path path;
@@ -52,7 +48,9 @@ final class LogSegment implements AutoCloseable {
                 throw new MalformedDataException(path + " has " + channel.size() + " bytes, expected " + capacity);
             }
             arena = Arena.ofShared();
-            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+            mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, capacity, arena)
+                    .asByteBuffer()
+                    .order(ByteOrder.LITTLE_ENDIAN);
         }
     }
 
@@ -109,6 +107,11 @@ final class LogSegment implements AutoCloseable {
             throw new MalformedDataException("the record at offset " + offset + " of " + path + " fails its checksum");
         }
         return body;
+    }
+
+    /** Loads the first two cache lines of a frame, and returns a value that depends on both. */
+    int prefetchFrame(int offset) {
+        return mapping.get(offset) + mapping.get(Math.min(offset + 64, getCapacity() - 1));
     }
 
     int getFrameBytes(int offset) {

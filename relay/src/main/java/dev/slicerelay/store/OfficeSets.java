@@ -12,6 +12,9 @@ public interface OfficeSets {
 
     boolean containsOffice(int set, int slot);
 
+    /** Ends a chain of set ids at the members of those sets. */
+    void prefetchSets(Prefetcher sets);
+
     /** Overwrites all of {@code words} with the first {@code 64 * words.length} bits of the set. */
     void copyWords(int set, long[] words);
 }

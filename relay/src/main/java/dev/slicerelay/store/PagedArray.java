@@ -1,10 +1,8 @@
 package dev.slicerelay.store;
 
-import java.nio.ByteOrder;
-
-
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +22,7 @@ public final class PagedArray {
     private final PagedMemory memory;
     /** Buffers and not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md). */
     private volatile ByteBuffer[] chunks = {MemorySegment.NULL.asByteBuffer()};
+
     private long capacity;
     private boolean[] dirtyPages = new boolean[0];
     private @Nullable IntConsumer beforeFirstWrite;
@@ -60,7 +59,8 @@ public final class PagedArray {
             // The first chunk grows by copying, so that a small table needs little memory.
             int size =
                     byteCount <= PAGE_BYTES ? PAGE_BYTES : byteCount <= 4 * PAGE_BYTES ? 4 * PAGE_BYTES : CHUNK_BYTES;
-            chunks = new ByteBuffer[] {toBuffer(memory.allocateBytes(size).copyFrom(MemorySegment.ofBuffer(chunks[0])))};
+            chunks =
+                    new ByteBuffer[] {toBuffer(memory.allocateBytes(size).copyFrom(MemorySegment.ofBuffer(chunks[0])))};
             capacity = size;
         }
         if (byteCount > capacity) {

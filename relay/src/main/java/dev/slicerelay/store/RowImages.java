@@ -10,6 +10,9 @@ public interface RowImages {
 
     byte[] readImage(long address);
 
+    /** Loads the start of each version into the cache, as a {@link Prefetcher} does. Overwrites {@code addresses}. */
+    void prefetchImages(long[] addresses);
+
     /** Returns the horizon of the batch that wrote this version. */
     long getChangedHorizon(long address);
 

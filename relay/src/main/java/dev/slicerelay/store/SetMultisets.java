@@ -1,7 +1,5 @@
 package dev.slicerelay.store;
 
-
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /**
@@ -60,6 +58,11 @@ public final class SetMultisets {
             handle = counters.replaceSet(handle, NO_SET, source.getInt(index));
         }
         return handle;
+    }
+
+    /** Ends a chain of handles at the contents of those multisets. */
+    public void prefetchMultisets(Prefetcher handles) {
+        heap.prefetchBlocks(handles, 0, 3);
     }
 
     public void addUnion(int handle, SetUnion union) {

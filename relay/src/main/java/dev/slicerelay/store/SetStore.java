@@ -1,7 +1,5 @@
 package dev.slicerelay.store;
 
-
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -72,6 +70,11 @@ public final class SetStore implements OfficeSets {
     public void copyWords(int set, long[] words) {
         Arrays.fill(words, set == ALL ? -1L : 0);
         addWords(set, words);
+    }
+
+    @Override
+    public void prefetchSets(Prefetcher sets) {
+        heap.prefetchBlocks(sets, FIRST_STORED_SET, 2);
     }
 
     /** Sets the bits of the members of {@code set} in {@code words}. {@link #ALL} and negative ids set none. */

@@ -1,6 +1,5 @@
 package dev.slicerelay.store;
 
-
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
@@ -31,7 +30,8 @@ final class SlotCounters {
     int createBlock(int planeCount) {
         int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
         int block = heap.allocateBlock(byteCount);
-        MemorySegment.ofBuffer(heap.editChunk(block, byteCount)).asSlice(BlockHeap.getOffset(block), byteCount)
+        MemorySegment.ofBuffer(heap.editChunk(block, byteCount))
+                .asSlice(BlockHeap.getOffset(block), byteCount)
                 .fill((byte) 0);
         heap.setInt(block, PLANE_COUNT, -planeCount);
         heap.setInt(block, WORD_COUNT, sets.getWordCount());
@@ -105,8 +105,12 @@ final class SlotCounters {
         heap.setInt(block, ALL_COUNT, heap.getInt(oldBlock, ALL_COUNT));
         int oldWordCount = heap.getInt(oldBlock, WORD_COUNT);
         for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) {
-            heap.getChunk(block).put(getPlaneOffset(block, plane, sets.getWordCount()), heap.getChunk(oldBlock), getPlaneOffset(oldBlock, plane, oldWordCount),
-                    oldWordCount * Long.BYTES);
+            heap.getChunk(block)
+                    .put(
+                            getPlaneOffset(block, plane, sets.getWordCount()),
+                            heap.getChunk(oldBlock),
+                            getPlaneOffset(oldBlock, plane, oldWordCount),
+                            oldWordCount * Long.BYTES);
         }
         heap.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;

@@ -34,6 +34,7 @@ public final class Storage implements AutoCloseable {
     private final SetStore sets = new SetStore(memory, () -> getPosition().horizon());
     private final SetMultisets multisets = new SetMultisets(memory, sets);
     private final SetUnion union = new SetUnion(sets);
+    private final Prefetcher prefetcher = new Prefetcher();
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
     private final List<KeyIndex> indexes = new ArrayList<>();
@@ -197,6 +198,11 @@ public final class Storage implements AutoCloseable {
 
     public SetMultisets getMultisets() {
         return multisets;
+    }
+
+    /** Returns the writer thread's prefetcher. */
+    public Prefetcher getPrefetcher() {
+        return prefetcher;
     }
 
     /** Returns the writer thread's accumulator. */

@@ -1,27 +1,25 @@
 package dev.slicerelay.closure;
 
-import java.nio.file.Files;
-
-import java.time.Duration;
-import java.util.concurrent.ForkJoinPool;
-import java.io.IOException;
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.ReentrantLock;
-
-import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Measures a mirror of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. It builds the store unless the directory exists. */
 public final class MirrorBenchmark {
@@ -62,7 +60,7 @@ public final class MirrorBenchmark {
         measurePhase("bulk closure", () -> commitBatch() + mirror.getRowCount());
         printMemory();
         measureCheckpoint();
-        }
+    }
 
     private void measureChanges(Path ledgerDirectory) throws IOException {
         ledger = new Ledger(
@@ -165,7 +163,8 @@ public final class MirrorBenchmark {
     }
 
     private long commitBatch(Runnable onPublished) {
-        ChangeSet changes = mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
+        ChangeSet changes =
+                mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
         if (ledger != null) {
             ledger.appendBatch(mirror.getPosition(), changes, onPublished);
         }

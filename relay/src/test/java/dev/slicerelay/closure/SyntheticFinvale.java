@@ -55,7 +55,8 @@ final class SyntheticFinvale {
 
     static final int LOSING_OFFICES = 40;
     static final int GAINING_OFFICES = 200;
-    private static final int FIRST_REFERENCE = 3;
+    private static final KeyShape KEYS = KeyShape.valueOf(System.getProperty("benchmark.keys", "INTEGER"));
+    private static final int FIRST_REFERENCE = KEYS.getColumnCount() + 2;
     private static final List<List<Entity>> PARENTS = Arrays.stream(Entity.values())
             .map(entity -> entity.parentNames.lines().map(Entity::valueOf).toList())
             .toList();
@@ -80,21 +81,21 @@ final class SyntheticFinvale {
         for (Entity entity : Entity.values()) {
             int table = entity.ordinal();
             int firstKey = keys.size();
-            List<Column> columns = new ArrayList<>(List.of(
-                    new Column(1, "id", ValueKind.INTEGER, 0, "bigint", true),
-                    new Column(2, "version", ValueKind.INTEGER, 0, "bigint", true),
-                    new Column(3, "description", ValueKind.TEXT, 0, "text", true)));
+            List<Column> columns = new ArrayList<>();
+            List<Integer> keyColumns = KEYS.addColumns(columns, "id");
+            columns.add(new Column(columns.size() + 1, "version", ValueKind.INTEGER, 0, "bigint", true));
+            columns.add(new Column(columns.size() + 1, "description", ValueKind.TEXT, 0, "text", true));
             for (Entity parent : PARENTS.get(table)) {
+                List<Integer> reference = selectKey(parent, KEYS.addColumns(columns, getName(parent) + "_id"));
                 keys.add(new ForeignKey(
                         getName(entity) + "_" + getName(parent),
                         table,
-                        List.of(columns.size()),
+                        reference,
                         parent.ordinal(),
-                        List.of(0)));
-                columns.add(
-                        new Column(columns.size() + 1, getName(parent) + "_id", ValueKind.INTEGER, 0, "bigint", true));
+                        selectKey(parent, keyColumns)));
             }
-            tables.add(new Table(table, "public", getName(entity), columns, List.of(0), List.of(), List.of()));
+            tables.add(new Table(
+                    table, "public", getName(entity), columns, selectKey(entity, keyColumns), List.of(), List.of()));
             if (entity == Entity.CURRENCY) {
                 rules.add(new Rule(table, new Rule.AllOffices(), null, rules.size() + 1));
             } else if (entity == Entity.ASSIGNMENT || entity == Entity.CUSTOMER) {
@@ -108,6 +109,11 @@ final class SyntheticFinvale {
             }
         }
         return new Definition(1, new Schema(1, tables, keys), 0, true, rules);
+    }
+
+    /** The key of the offices table has one column. */
+    private static List<Integer> selectKey(Entity entity, List<Integer> columns) {
+        return entity == Entity.BRANCH ? columns.subList(0, 1) : columns;
     }
 
     private static String getName(Entity entity) {
@@ -164,19 +170,19 @@ final class SyntheticFinvale {
     }
 
     static byte[] encodeRow(long id, long version, long... references) {
-        RowWriter writer = new RowWriter(FIRST_REFERENCE + references.length);
-        writer.addLong(id);
+        RowWriter writer = new RowWriter(FIRST_REFERENCE + KEYS.getColumnCount() * references.length);
+        KEYS.addValues(writer, id);
         writer.addLong(version);
         writer.addString("description of " + id);
         for (long reference : references) {
-            writer.addLong(reference);
+            KEYS.addValues(writer, reference);
         }
         return writer.finishRow();
     }
 
     static byte[] encodeKey(long id) {
-        RowWriter writer = new RowWriter(1);
-        writer.addLong(id);
+        RowWriter writer = new RowWriter(KEYS.getColumnCount());
+        KEYS.addValues(writer, id);
         return writer.finishRow();
     }
 

@@ -1,0 +1,51 @@
+package dev.slicerelay.store;
+
+/**
+ * Follows a chain of arrays for a group of ids, one array at a time. The loads of one step are independent, so the processor
+ * overlaps their cache misses, and the code that then handles each id finds its data cached. Java has no prefetch
+ * instruction. Not thread-safe.
+ */
+public final class Prefetcher {
+    /** The largest group. Its cache lines and address translations must stay cached until they are used. */
+    public static final int GROUP_SIZE = 128;
+
+    private final int[] ids = new int[GROUP_SIZE];
+    private int idCount;
+
+    /** Starts a chain at the first {@code count} elements of {@code firstIds}. Negative ids are skipped. */
+    public Prefetcher startAt(int[] firstIds, int count) {
+        System.arraycopy(firstIds, 0, ids, 0, count);
+        idCount = count;
+        return this;
+    }
+
+    /** Replaces each id by its int in {@code array}. */
+    public Prefetcher followValues(PagedArray array) {
+        return followRecords(array, 1, 0, 0);
+    }
+
+    /** Replaces each id by its link in {@code array}, which holds ids plus one. */
+    public Prefetcher followLinks(PagedArray array) {
+        return followRecords(array, 1, 0, -1);
+    }
+
+    /** Replaces each id by {@code bias} plus the int at index {@code field} of its record of {@code recordLength} ints. */
+    public Prefetcher followRecords(PagedArray array, int recordLength, int field, int bias) {
+        for (int index = 0; index < idCount; index++) {
+            if (ids[index] >= 0) {
+                ids[index] = array.getInt((long) recordLength * ids[index] + field) + bias;
+            }
+        }
+        return this;
+    }
+
+    /** Ends the chain at {@code lineCount} cache lines of the {@link BlockHeap} block {@code id - firstId} of each id. */
+    void loadBlocks(PagedArray array, int firstId, int lineCount) {
+        for (int index = 0; index < idCount; index++) {
+            long start = 2L * ids[index] - 2L * firstId;
+            for (int line = 0; start > 0 && line < lineCount; line++) {
+                ids[index] += array.getInt(start + 16L * line);
+            }
+        }
+    }
+}
