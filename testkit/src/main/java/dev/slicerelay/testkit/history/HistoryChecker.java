@@ -24,7 +24,7 @@ import java.util.Map;
  * that no reader saw an orphan, a partial transaction or an older row version.
  */
 public final class HistoryChecker {
-    private static final int MAX_DESCRIBED_VIOLATIONS = 2;
+    private static final int MAX_DESCRIBED_VIOLATIONS = 1;
 
     private final String officeId;
     private final SliceHistory history;
@@ -36,7 +36,7 @@ public final class HistoryChecker {
     private int stateCount;
     private int violationCount;
 
-    /** The result for one office. {@code violations} describes only the first few. */
+    /** The result for one office. {@code violations} describes only the first. */
     public record HistoryVerdict(int stateCount, int violationCount, List<String> violations) {}
 
     private HistoryChecker(Connection connection, String officeId) throws SQLException {

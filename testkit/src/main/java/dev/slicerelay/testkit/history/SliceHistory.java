@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** Every state of one office's slice that {@link CommitRecorder} has recorded. */
 final class SliceHistory {
-    private static final int MAX_REPORTED_ROWS = 8;
+    private static final int MAX_REPORTED_ROWS = 5;
 
     private final Connection connection;
     private final String officeLiteral;

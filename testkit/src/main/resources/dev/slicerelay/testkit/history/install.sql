@@ -7,6 +7,18 @@ CREATE TABLE fault_test.rules (
     rules_text text NOT NULL
 );
 
+CREATE VIEW fault_test.current_name AS
+SELECT attrelid, attnum, attname::text AS column_name,
+       CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname AS table_name
+FROM pg_attribute
+JOIN pg_class ON pg_class.oid = attrelid
+JOIN pg_namespace ON pg_namespace.oid = relnamespace
+WHERE relkind IN ('r', 'p') AND attnum > 0 AND NOT attisdropped
+  AND nspname NOT IN ('pg_catalog', 'information_schema', 'slicerelay', 'fault_test');
+
+-- The names that tables and columns had when each version of the rules was added.
+CREATE TABLE fault_test.original_name (version integer REFERENCES fault_test.rules ON DELETE CASCADE, LIKE fault_test.current_name);
+
 -- rules_versions and existing_offices are NULL for a commit that changes only the load table.
 CREATE TABLE fault_test.commit (
     number bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,

@@ -84,6 +84,17 @@ class HistoryCheckerTest {
         assertThat(checkStates("(1, 5), (2, 5)")).singleElement().asString().contains("went backwards");
     }
 
+    @Test
+    void rulesFollowRenamedTableAndColumn() throws SQLException {
+        CommitRecorder.addRules(writer, RULES.replace("true", "true, where: id = 2"));
+        CommitRecorder.removeOldRules(writer);
+        commitSql("ALTER TABLE item RENAME id TO code; ALTER TABLE item RENAME TO article");
+        office.execute("CREATE TABLE article AS SELECT 2 AS code, 3 AS version");
+        startObserver().close();
+
+        assertThat(HistoryChecker.checkOffice(source, "1", observationLog)).isEqualTo(new HistoryChecker.HistoryVerdict(1, 0, List.of()));
+    }
+
     private void commitSql(String sql) throws SQLException {
         Queries.execute(writer, sql);
         recorder.commitTransaction(writer, "test");
