@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +43,6 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class ClusterFixture implements AfterEachCallback {
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
-    /** The warning of an office whose relay or link has failed. */
-    public static final String LOST_RELAY = "Lost the connection to relay";
 
     private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(40);
 
@@ -51,7 +51,7 @@ public final class ClusterFixture implements AfterEachCallback {
     private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
     /** An office may start before its relay is ready. */
     private final List<Pattern> allowedWarnings = new ArrayList<>(
-            List.of(Pattern.compile("Cannot connect to relay|the relay is not current with the source")));
+            List.of(Pattern.compile(FaultWarnings.RELAY_NOT_READY)));
 
     private @Nullable CommitRecorder recorder;
     private String rulesText = "";

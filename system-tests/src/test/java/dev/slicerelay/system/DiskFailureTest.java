@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
@@ -36,6 +38,7 @@ class DiskFailureTest {
 
     @BeforeEach
     void startCluster() {
+fixture.allowWarning(FaultWarnings.LOST_RELAY);
         ShopSchema.install(fixture);
         relay = cluster.startRelay("--journal-retention", "8s");
         office = fixture.startObservedOffice("1", DatabaseKind.SQLITE);
@@ -47,6 +50,7 @@ class DiskFailureTest {
         Path disk = relay.getDataDirectory();
         Path backup = disk.resolveSibling("backup");
         SplittableRandom random = new SplittableRandom(1);
+fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
 
         restartRelayAfter(() -> FileTrees.copyTree(disk, backup));
         restartRelayAfter(

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,7 +52,7 @@ class RefusedRowsTest {
                 .anyMatch(reason -> reason.contains("name is blocked"));
 
         RelayProcess relay = cluster.getRelays().getFirst();
-        fixture.allowWarning(ClusterFixture.LOST_RELAY);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         relay.kill();
         FileTrees.deleteTree(relay.getDataDirectory());
         fixture.commitSql("UPDATE price SET amount = 9");

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +35,7 @@ class RetentionTest {
                 "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
         fixture.awaitExactSlices();
 
-        fixture.allowWarning(ClusterFixture.LOST_RELAY);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         darkOffice.kill();
         paused.pause();
         fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = 'moved' WHERE id IN (3, 7)");

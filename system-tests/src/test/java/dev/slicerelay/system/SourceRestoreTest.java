@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static dev.slicerelay.system.ShopSchema.readNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +39,8 @@ class SourceRestoreTest {
 
     @BeforeEach
     void startCluster() {
+        fixture.allowWarning(FaultWarnings.LOST_DATABASE);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         ShopSchema.install(fixture);
         relay = cluster.startRelay();
         office = cluster.startOffice("1", DatabaseKind.SQLITE);
@@ -100,6 +104,7 @@ class SourceRestoreTest {
     }
 
     private void assertOfficeChangesOnlyAfterAcceptance() {
+        fixture.allowWarning(ACCEPT_COMMAND);
         source.execute("UPDATE customer SET name = 'new history' WHERE id = 2");
         Polling.waitUntil(
                 "status names " + ACCEPT_COMMAND,

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.FaultWarnings;
+
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +40,7 @@ class TransactionBoundaryTest {
             fixture.awaitExactSlices();
             assertThat(readNames(office, "customer")).containsExactly("Ada", "early", "Gus");
 
-            fixture.allowWarning(ClusterFixture.LOST_RELAY);
+            fixture.allowWarning(FaultWarnings.LOST_RELAY);
             relay.restart();
             fixture.commitSql("UPDATE customer SET name = 'restarted' WHERE id = 2");
             fixture.awaitExactSlices();

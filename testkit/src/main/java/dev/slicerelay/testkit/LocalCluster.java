@@ -141,7 +141,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Path createOfficeDirectory(String officeId) {
-        return FileTrees.createDirectory(directory.resolve("office-" + URLEncoder.encode(officeId, UTF_8)));
+        return FileTrees.createDirectory(directory.resolve(formatOfficeName(officeId)));
+    }
+
+    /** Returns the name of an office's process, directory and log. */
+    public static String formatOfficeName(String officeId) {
+        return "office-" + URLEncoder.encode(officeId, UTF_8);
     }
 
     private String obtainToken(String officeId) {

@@ -10,7 +10,7 @@ import picocli.CommandLine.ScopeType;
         description = "Checks every state that office readers see, on real processes under load and faults.",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {LocalRole.class, SourceRole.class, RelayRole.class, OfficesRole.class})
+        subcommands = {LocalRole.class, SourceRole.class, RelayRole.class, OfficesRole.class, CheckRole.class})
 public final class FaultTestCommand {
     private FaultTestCommand() {}
 

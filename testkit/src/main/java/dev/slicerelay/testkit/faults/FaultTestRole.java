@@ -1,5 +1,8 @@
 package dev.slicerelay.testkit.faults;
 
+import dev.slicerelay.testkit.FaultWarnings;
+import java.util.stream.Stream;
+
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.NodeProcess;
@@ -52,8 +55,7 @@ abstract class FaultTestRole implements Callable<Integer> {
 
     /** Fails the run for each node that exited by itself or logged a warning that no injected fault explains. */
     static void checkNodes(LocalCluster cluster, RunReport report) {
-        List<Pattern> expectedWarnings = Queries.loadResource(FaultTestRole.class, "expected-warnings.txt")
-                .lines()
+        List<Pattern> expectedWarnings = Stream.of(FaultWarnings.RELAY_NOT_READY, FaultWarnings.LOST_RELAY, FaultWarnings.LOST_DATABASE, FaultWarnings.DAMAGED_RELAY_DISK)
                 .map(Pattern::compile)
                 .toList();
         cluster.findNodeFailures(expectedWarnings).forEach(report::addFailure);

@@ -52,7 +52,7 @@ final class ObservedOffices implements AutoCloseable {
                 ? openPostgresDatabase("office_" + observers.size())
                 : cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE);
         OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses);
-        observers.put(office, new OfficeObserver(database, getObservationLog(office), MAX_OBSERVATION_INTERVAL));
+        observers.put(office, new OfficeObserver(database, getObservationLog(officeId, report), MAX_OBSERVATION_INTERVAL));
         return office;
     }
 
@@ -89,7 +89,7 @@ final class ObservedOffices implements AutoCloseable {
     void checkPromises() {
         checkConvergence();
         observers.values().forEach(OfficeObserver::close);
-        observers.keySet().forEach(this::checkHistory);
+        observers.keySet().forEach(office -> checkHistory(cluster.getSource(), office.getOfficeId(), report));
         observers.keySet().forEach(this::checkFinalState);
         String exceptions = cluster.runCommand("parked", "list", "--json").requireSuccess();
         if (!ResolvedRules.parseYaml(exceptions).isEmpty()) {
@@ -97,14 +97,14 @@ final class ObservedOffices implements AutoCloseable {
         }
     }
 
-    private void checkHistory(OfficeProcess office) {
+    static void checkHistory(Database source, String officeId, RunReport report) {
         HistoryChecker.HistoryVerdict verdict =
-                HistoryChecker.checkOffice(cluster.getSource(), office.getOfficeId(), getObservationLog(office));
+                HistoryChecker.checkOffice(source, officeId, getObservationLog(officeId, report));
         report.addCount("office states checked", verdict.stateCount());
         report.addCount("office states in violation", verdict.violationCount());
         verdict.violations().forEach(report::addFailure);
         if (verdict.stateCount() < 2) {
-            report.addFailure("The observer saw no change at office " + office.getOfficeId());
+            report.addFailure("The observer saw no change at office " + officeId);
         }
     }
 
@@ -120,8 +120,8 @@ final class ObservedOffices implements AutoCloseable {
         }
     }
 
-    private Path getObservationLog(OfficeProcess office) {
-        return report.getOutputDirectory().resolve(office.getName() + ".observations");
+    private static Path getObservationLog(String officeId, RunReport report) {
+        return report.getOutputDirectory().resolve(LocalCluster.formatOfficeName(officeId) + ".observations");
     }
 
     @Override

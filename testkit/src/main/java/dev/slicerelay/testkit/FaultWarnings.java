@@ -1,0 +1,27 @@
+package dev.slicerelay.testkit;
+
+/** Regular expressions for the log warnings that each kind of fault explains. */
+public final class FaultWarnings {
+    /** A relay is down, starting or rebuilding. */
+    public static final String RELAY_NOT_READY = "Cannot connect to relay|rejected the session \\(UNAVAILABLE\\)";
+
+    public static final String LOST_RELAY = "Lost the connection to relay";
+
+    /** A PostgreSQL server is down or unreachable. These name the cause, so that no other SQL error matches. */
+    public static final String LOST_DATABASE = String.join(
+            "|",
+            "An I/O error occurred while sending to the backend",
+            "Connection to \\S+ refused",
+            "[Cc]onnection attempt (failed|timed out)",
+            "An error occurred while setting up the SSL connection",
+            "Connection is not available, request timed out",
+            "This connection has been closed",
+            "Connection is closed",
+            "Database connection failed when",
+            "terminating connection due to",
+            "the database system is");
+
+    public static final String DAMAGED_RELAY_DISK = "The checkpoint in \\S+ is unusable|Cannot read log segment";
+
+    private FaultWarnings() {}
+}
