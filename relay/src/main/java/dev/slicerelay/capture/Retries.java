@@ -12,6 +12,8 @@ final class Retries {
     /** Serialization failure, deadlock, lock timeout, duplicate key, and a concurrently renamed table or schema. */
     private static final Set<String> CONFLICT_STATES = Set.of("40001", "40P01", "55P03", "23505", "42P01", "3F000");
 
+    private static final Set<String> LOST_RACE_STATES = Set.of("40001", "23505");
+    private static final int MIN_LOST_RACE_RETRIES = 8;
     private static final long MAX_BACKOFF_MILLIS = 1000;
 
     private Retries() {}
@@ -29,7 +31,7 @@ final class Retries {
                 return attempt.runAttempt(failureCount);
             } catch (SQLException e) {
                 if (!isConflict(e)
-                        || System.nanoTime() - deadline >= 0
+                        || (System.nanoTime() - deadline >= 0 && failureCount >= getMinimumRetryCount(e))
                         || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
@@ -38,6 +40,11 @@ final class Retries {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
                     ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
         }
+    }
+
+    /** On a slow machine one attempt can outlast the timeout, although its retry would succeed at once. */
+    private static int getMinimumRetryCount(SQLException conflict) {
+        return LOST_RACE_STATES.contains(conflict.getSQLState()) ? MIN_LOST_RACE_RETRIES : 0;
     }
 
     static boolean isConflict(SQLException error) {
