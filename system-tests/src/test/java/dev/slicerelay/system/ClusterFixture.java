@@ -1,7 +1,5 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.FaultWarnings;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -50,8 +49,8 @@ public final class ClusterFixture implements AfterEachCallback {
     private final LocalCluster cluster;
     private final Map<OfficeProcess, OfficeObserver> observers = new LinkedHashMap<>();
     /** An office may start before its relay is ready. */
-    private final List<Pattern> allowedWarnings = new ArrayList<>(
-            List.of(Pattern.compile(FaultWarnings.RELAY_NOT_READY)));
+    private final List<Pattern> allowedWarnings =
+            new ArrayList<>(List.of(Pattern.compile(FaultWarnings.RELAY_NOT_READY)));
 
     private @Nullable CommitRecorder recorder;
     private String rulesText = "";

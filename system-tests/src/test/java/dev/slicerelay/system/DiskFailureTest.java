@@ -1,11 +1,10 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.FaultWarnings;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.NodeProcess;
@@ -38,7 +37,7 @@ class DiskFailureTest {
 
     @BeforeEach
     void startCluster() {
-fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
         ShopSchema.install(fixture);
         relay = cluster.startRelay("--journal-retention", "8s");
         office = fixture.startObservedOffice("1", DatabaseKind.SQLITE);
@@ -50,7 +49,7 @@ fixture.allowWarning(FaultWarnings.LOST_RELAY);
         Path disk = relay.getDataDirectory();
         Path backup = disk.resolveSibling("backup");
         SplittableRandom random = new SplittableRandom(1);
-fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
 
         restartRelayAfter(() -> FileTrees.copyTree(disk, backup));
         restartRelayAfter(

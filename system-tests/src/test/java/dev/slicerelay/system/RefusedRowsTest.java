@@ -1,13 +1,12 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.FaultWarnings;
-
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;

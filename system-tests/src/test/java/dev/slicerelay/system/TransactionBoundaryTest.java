@@ -1,12 +1,11 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.FaultWarnings;
-
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static dev.slicerelay.system.ShopSchema.readNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;

@@ -1,9 +1,7 @@
 package dev.slicerelay.testkit.faults;
 
-import dev.slicerelay.testkit.FaultWarnings;
-import java.util.stream.Stream;
-
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -15,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -55,7 +54,11 @@ abstract class FaultTestRole implements Callable<Integer> {
 
     /** Fails the run for each node that exited by itself or logged a warning that no injected fault explains. */
     static void checkNodes(LocalCluster cluster, RunReport report) {
-        List<Pattern> expectedWarnings = Stream.of(FaultWarnings.RELAY_NOT_READY, FaultWarnings.LOST_RELAY, FaultWarnings.LOST_DATABASE, FaultWarnings.DAMAGED_RELAY_DISK)
+        List<Pattern> expectedWarnings = Stream.of(
+                        FaultWarnings.RELAY_NOT_READY,
+                        FaultWarnings.LOST_RELAY,
+                        FaultWarnings.LOST_DATABASE,
+                        FaultWarnings.DAMAGED_RELAY_DISK)
                 .map(Pattern::compile)
                 .toList();
         cluster.findNodeFailures(expectedWarnings).forEach(report::addFailure);

@@ -52,7 +52,8 @@ final class ObservedOffices implements AutoCloseable {
                 ? openPostgresDatabase("office_" + observers.size())
                 : cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE);
         OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses);
-        observers.put(office, new OfficeObserver(database, getObservationLog(officeId, report), MAX_OBSERVATION_INTERVAL));
+        observers.put(
+                office, new OfficeObserver(database, getObservationLog(officeId, report), MAX_OBSERVATION_INTERVAL));
         return office;
     }
 

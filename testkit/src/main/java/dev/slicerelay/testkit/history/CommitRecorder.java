@@ -53,7 +53,8 @@ public final class CommitRecorder {
     public static void addRules(Connection connection, String rulesText) throws SQLException {
         Queries.execute(
                 connection,
-                "INSERT INTO fault_test.rules (rules_text) VALUES (" + Queries.quoteLiteral(rulesText) + "); INSERT INTO fault_test.original_name SELECT lastval(), * FROM fault_test.current_name");
+                "INSERT INTO fault_test.rules (rules_text) VALUES (" + Queries.quoteLiteral(rulesText)
+                        + "); INSERT INTO fault_test.original_name SELECT lastval(), * FROM fault_test.current_name");
     }
 
     /** Accepts only the newest rules, from the commit of the open transaction on. Call after {@code init}. */
@@ -122,7 +123,8 @@ public final class CommitRecorder {
     private static SortedMap<Integer, ResolvedRules> resolveRules(Connection connection) throws SQLException {
         SortedMap<Integer, ResolvedRules> rulesByVersion = new TreeMap<>();
         Queries.forEachRow(connection, "SELECT * FROM fault_test.rules ORDER BY version DESC", result -> {
-            String rulesText = new RulesRenamer(connection, result.getInt("version")).rewriteRules(result.getString("rules_text"));
+            String rulesText =
+                    new RulesRenamer(connection, result.getInt("version")).rewriteRules(result.getString("rules_text"));
             if (rulesByVersion.isEmpty() || fitsSchema(connection, rulesText)) {
                 rulesByVersion.put(result.getInt("version"), new ResolvedRules(connection, rulesText));
             }

@@ -1,18 +1,17 @@
 package dev.slicerelay.testkit.history;
 
-import java.sql.Connection;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import dev.slicerelay.testkit.Queries;
-import dev.slicerelay.testkit.oracle.ResolvedRules;
-import java.sql.SQLException;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import java.util.TreeMap;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.testkit.Queries;
+import dev.slicerelay.testkit.oracle.ResolvedRules;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Rewrites a recorded rules file with the current names of its tables and columns: installed rules follow renames. */
 final class RulesRenamer {
@@ -45,17 +44,23 @@ final class RulesRenamer {
     }
 
     private void rewriteRule(ObjectNode rule) {
-        Stream.of("table", "child_of", "parent_of").filter(rule::has).forEach(key -> rule.put(key, renameTable(rule.path(key).asText())));
+        Stream.of("table", "child_of", "parent_of")
+                .filter(rule::has)
+                .forEach(key -> rule.put(key, renameTable(rule.path(key).asText())));
         String tableName = rule.path("table").asText();
         renameColumns(rule, "via", rule.path("parent_of").asText(tableName));
         if (rule.has("office_column")) {
-            rule.put("office_column", renameColumn(tableName, rule.path("office_column").asText()));
+            rule.put(
+                    "office_column",
+                    renameColumn(tableName, rule.path("office_column").asText()));
         }
         if (rule.has("where")) {
             // The predicate keeps its text, and a subquery provides each renamed column under its old name.
             StringJoiner aliases = new StringJoiner(", ");
-            newColumnNames.getOrDefault(tableName, Map.of()).forEach((oldName, newName) ->
-                    aliases.add(Queries.quoteIdentifier(newName) + " AS " + Queries.quoteIdentifier(oldName)));
+            newColumnNames
+                    .getOrDefault(tableName, Map.of())
+                    .forEach((oldName, newName) ->
+                            aliases.add(Queries.quoteIdentifier(newName) + " AS " + Queries.quoteIdentifier(oldName)));
             rule.put("where", "(SELECT " + rule.path("where").asText() + "\nFROM (SELECT " + aliases + ") renamed)");
         }
     }

@@ -92,7 +92,8 @@ class HistoryCheckerTest {
         office.execute("CREATE TABLE article AS SELECT 2 AS code, 3 AS version");
         startObserver().close();
 
-        assertThat(HistoryChecker.checkOffice(source, "1", observationLog)).isEqualTo(new HistoryChecker.HistoryVerdict(1, 0, List.of()));
+        assertThat(HistoryChecker.checkOffice(source, "1", observationLog))
+                .isEqualTo(new HistoryChecker.HistoryVerdict(1, 0, List.of()));
     }
 
     private void commitSql(String sql) throws SQLException {
