@@ -21,7 +21,8 @@ public final class FaultWarnings {
             "terminating connection due to",
             "the database system is");
 
-    public static final String DAMAGED_RELAY_DISK = "The checkpoint in \\S+ is unusable|Cannot read log segment";
+    public static final String DAMAGED_RELAY_DISK =
+            "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";
 
     private FaultWarnings() {}
 }

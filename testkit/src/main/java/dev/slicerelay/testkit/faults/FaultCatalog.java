@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
 
 /** The faults that can be injected on one machine. */
 final class FaultCatalog {
+    static final String BIT_FLIP = "relay disk bit flip";
+
     private static final int MAX_FLIPPED_BITS = 8;
 
     private FaultCatalog() {}
@@ -33,7 +35,7 @@ final class FaultCatalog {
         return List.of(
                 createRestartFault("relay disk wipe", relay, _ -> FileTrees.deleteTree(disk)),
                 createRestartFault("relay disk rollback", relay, _ -> swapWithBackup(disk)),
-                createRestartFault("relay disk bit flip", relay, random -> flipRandomBits(disk, random)));
+                createRestartFault(BIT_FLIP, relay, random -> flipRandomBits(disk, random)));
     }
 
     static InjectableFault createFileRollbackFault(OfficeProcess office, OfficeObserver observer) {

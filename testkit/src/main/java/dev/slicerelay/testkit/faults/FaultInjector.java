@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Injects random faults, several at a time. Every kind is equally likely. Closing waits until all have healed. */
 final class FaultInjector implements AutoCloseable {
     static final String COUNTER = "faults injected";
+    static final String KIND_COUNTER_PREFIX = "fault: ";
 
     private static final int MAX_GAP_MILLIS = 3_000;
     private static final int MAX_SHORT_FAULT_MILLIS = 2_000;
@@ -63,7 +64,7 @@ final class FaultInjector implements AutoCloseable {
                 fault.heal().run();
                 faultedTargets.remove(fault.targetName());
                 report.addCount(COUNTER, 1);
-                report.addCount("fault: " + fault.kind(), 1);
+                report.addCount(KIND_COUNTER_PREFIX + fault.kind(), 1);
                 // On a slow machine, faults that outpace the restarts would leave no delivery to check.
                 Polling.waitUntil(
                         "offices apply new deliveries",

@@ -9,11 +9,11 @@ import dev.slicerelay.testkit.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -54,14 +54,14 @@ abstract class FaultTestRole implements Callable<Integer> {
 
     /** Fails the run for each node that exited by itself or logged a warning that no injected fault explains. */
     static void checkNodes(LocalCluster cluster, RunReport report) {
-        List<Pattern> expectedWarnings = Stream.of(
-                        FaultWarnings.RELAY_NOT_READY,
-                        FaultWarnings.LOST_RELAY,
-                        FaultWarnings.LOST_DATABASE,
-                        FaultWarnings.DAMAGED_RELAY_DISK)
-                .map(Pattern::compile)
-                .toList();
-        cluster.findNodeFailures(expectedWarnings).forEach(report::addFailure);
+        List<String> expectedWarnings = new ArrayList<>(
+                List.of(FaultWarnings.RELAY_NOT_READY, FaultWarnings.LOST_RELAY, FaultWarnings.LOST_DATABASE));
+        // A kill or a power loss alone must never leave a damaged file.
+        if (report.getCount(FaultInjector.KIND_COUNTER_PREFIX + FaultCatalog.BIT_FLIP) > 0) {
+            expectedWarnings.add(FaultWarnings.DAMAGED_RELAY_DISK);
+        }
+        cluster.findNodeFailures(expectedWarnings.stream().map(Pattern::compile).toList())
+                .forEach(report::addFailure);
     }
 
     static Database getRemoteSource(String address) {
