@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
  */
 public final class Ledger {
+    private static final int MAX_UNRECORDED_BATCH_COUNT = 2000;
+
     private final Slices slices;
 
     private final Lock readLock;
@@ -34,6 +36,11 @@ public final class Ledger {
     private final BatchWindow window;
     private final MembershipLog log;
     private volatile Schema schema;
+
+    /** Completes when the log has the events of every published batch. A failure is permanent. */
+    private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
+
+    private int unrecordedBatchCount;
 
     /** Receives the oldest horizons at which the key graph and the row images are still needed. */
     @FunctionalInterface
@@ -61,10 +68,23 @@ public final class Ledger {
 
     /** Adds a committed batch. {@code onPublished} runs as soon as live deliveries can read it. */
     public void appendBatch(Position position, ChangeSet changes, Runnable onPublished) {
+        if (recorded.isDone() || ++unrecordedBatchCount > MAX_UNRECORDED_BATCH_COUNT) {
+            recorded.join();
+            unrecordedBatchCount = 0;
+        }
+        // Recording reads the old version of each row that moves, so it would delay the next batch.
+        BatchWindow.Pin pin = requireNonNull(window.pinHorizon(getHead().horizon()));
+        int slotLimit = slices.getSlotLimit();
+        recorded = recorded.thenRunAsync(
+                () -> {
+                    try (pin) {
+                        MembershipRecorder.recordBatch(log, slices, slotLimit, position, changes);
+                    }
+                },
+                options.fileExecutor());
         window.appendBatch(
                 new Batch(position, changes, slices, options.nanoClock().getAsLong()));
         onPublished.run();
-        MembershipRecorder.recordBatch(log, slices, position, changes);
     }
 
     public void releaseHorizons(Releaser releaser) {
@@ -74,7 +94,8 @@ public final class Ledger {
 
     /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
     public CompletableFuture<Void> flushLog() {
-        return log.flushSegment();
+        recorded = recorded.thenRunAsync(log::flushSegment, options.fileExecutor());
+        return recorded;
     }
 
     public Position getHead() {
@@ -172,6 +193,7 @@ public final class Ledger {
     }
 
     boolean writeCatchUp(SliceView view, long fromHorizon, boolean resendRegained, DifferenceSink sink) {
+        recorded.join();
         return new CatchUp(view, fromHorizon, sink).writeDifference(log, resendRegained);
     }
 

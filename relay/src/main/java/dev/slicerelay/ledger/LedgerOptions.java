@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * @param logRetention how far back, by the source's clock, a catch-up can start
  * @param groupRowCount the typical size of a row group; a power of two
  * @param planHeapBytes the size beyond which a plan goes to a temporary file
- * @param fileExecutor writes log segments, in submission order
+ * @param fileExecutor writes the membership log
  */
 public record LedgerOptions(
         Duration windowRetention,

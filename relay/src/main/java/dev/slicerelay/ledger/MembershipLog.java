@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Which keys entered and left which slices: a chain of segment files, and an open segment in memory.
  *
- * <p>The capture thread appends, and this object's monitor guards the state. A lost or damaged segment only shortens the
+ * <p>One thread appends, and this object's monitor guards the state. A lost or damaged segment only shortens the
  * log, which sends the offices behind it to reconciliation.
  */
 final class MembershipLog {
@@ -39,15 +38,13 @@ final class MembershipLog {
     private final Path directory;
     private final long storeId;
     private final LedgerOptions options;
-    private final Deque<SealedSegment> segments = new ArrayDeque<>();
+    private final Deque<LogSegment> segments = new ArrayDeque<>();
     private final List<LogSegment.Gap> openGaps = new ArrayList<>();
     private Map<BitSet, LogPartition> openPartitions = new LinkedHashMap<>();
     private long openAfterHorizon;
     private long openBytes;
     private long lastSegmentId;
     private Position position;
-
-    private record SealedSegment(LogSegment segment, CompletableFuture<Void> written) {}
 
     /** Opens the segments that lead up to {@code position} without a break, and deletes every other file. */
     MembershipLog(Path directory, long storeId, Position position, LedgerOptions options) throws IOException {
@@ -67,7 +64,7 @@ final class MembershipLog {
                 .orElse(null);
         lastSegmentId = segment == null ? 0 : segment.id();
         for (; segment != null; segment = candidates.get(segment.previousId())) {
-            segments.addFirst(new SealedSegment(segment, CompletableFuture.completedFuture(null)));
+            segments.addFirst(segment);
             unusedFiles.remove(segment.file());
         }
         for (Path file : unusedFiles) {
@@ -101,21 +98,17 @@ final class MembershipLog {
     }
 
     /** Writes the open segment, so that the log can continue from a checkpoint at the current position. */
-    synchronized CompletableFuture<Void> flushSegment() {
+    synchronized void flushSegment() {
         if (position.horizon() > openAfterHorizon || openBytes > 0) {
             sealSegment(true);
         }
-        return segments.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : segments.getLast().written();
     }
 
     synchronized boolean coversHorizon(long horizon) {
-        long startHorizon = segments.isEmpty()
-                ? openAfterHorizon
-                : segments.getFirst().segment().afterHorizon();
+        long startHorizon =
+                segments.isEmpty() ? openAfterHorizon : segments.getFirst().afterHorizon();
         return horizon >= startHorizon
-                && Stream.concat(segments.stream().flatMap(entry -> entry.segment().gaps().stream()), openGaps.stream())
+                && Stream.concat(segments.stream().flatMap(segment -> segment.gaps().stream()), openGaps.stream())
                         .noneMatch(gap -> gap.fromHorizon() < horizon && horizon < gap.toHorizon());
     }
 
@@ -125,14 +118,14 @@ final class MembershipLog {
      * @return false if the log does not have them all; some may have been visited
      */
     boolean scanEvents(int slot, long afterHorizon, long lastHorizon, Consumer<LogEvent> consumer) {
-        List<SealedSegment> sealedSegments;
+        List<LogSegment> sealedSegments;
         List<LogPartition.Cursor> openCursors = new ArrayList<>();
         synchronized (this) {
             if (!coversHorizon(afterHorizon)) {
                 return false;
             }
             sealedSegments = segments.stream()
-                    .filter(entry -> entry.segment().lastHorizon() > afterHorizon)
+                    .filter(segment -> segment.lastHorizon() > afterHorizon)
                     .toList();
             for (LogPartition partition : openPartitions.values()) {
                 int rank = Arrays.binarySearch(partition.getSlots(), slot);
@@ -142,14 +135,14 @@ final class MembershipLog {
                 }
             }
         }
-        for (SealedSegment entry : sealedSegments) {
+        for (LogSegment segment : sealedSegments) {
             try {
-                entry.written().join();
-                mergeEvents(entry.segment().openCursors(slot), afterHorizon, lastHorizon, consumer);
+
+                mergeEvents(segment.openCursors(slot), afterHorizon, lastHorizon, consumer);
             } catch (IOException e) {
                 LOG.warn(
                         "Cannot read log segment {}, so an office is reconciled instead: {}",
-                        entry.segment().file(),
+                        segment.file(),
                         e.toString());
                 return false;
             }
@@ -191,17 +184,11 @@ final class MembershipLog {
         Collection<LogPartition> partitions = openPartitions.values();
         List<Path> expiredFiles = new ArrayList<>();
         long expiryMicros = position.createdMicros() - TimeUnit.MICROSECONDS.convert(options.logRetention());
-        while (!segments.isEmpty() && segments.getFirst().segment().lastMicros() < expiryMicros) {
-            expiredFiles.add(segments.removeFirst().segment().file());
+        while (!segments.isEmpty() && segments.getFirst().lastMicros() < expiryMicros) {
+            expiredFiles.add(segments.removeFirst().file());
         }
-        if (!segments.isEmpty()) {
-            // Bounds the unwritten segments in memory to one.
-            segments.getLast().written().join();
-        }
-        segments.addLast(new SealedSegment(
-                segment,
-                CompletableFuture.runAsync(
-                        () -> writeSegment(segment, partitions, expiredFiles), options.fileExecutor())));
+        writeSegment(segment, partitions, expiredFiles);
+        segments.addLast(segment);
         openPartitions = new LinkedHashMap<>();
         openGaps.clear();
         openAfterHorizon = position.horizon();

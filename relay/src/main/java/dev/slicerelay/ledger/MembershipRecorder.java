@@ -25,6 +25,7 @@ final class MembershipRecorder {
     private final Slices slices;
     private final ChangeSet changes;
     private final long horizon;
+    private final int slotLimit;
     private final LogEvent.Kind kind;
     private final long[] offices;
     private final long[] excluded;
@@ -35,17 +36,19 @@ final class MembershipRecorder {
     private int newPartitionCount;
     private BitSet sharedAudience = new BitSet();
 
-    private MembershipRecorder(MembershipLog log, Slices slices, ChangeSet changes, long horizon, LogEvent.Kind kind) {
+    private MembershipRecorder(
+            MembershipLog log, Slices slices, int slotLimit, ChangeSet changes, long horizon, LogEvent.Kind kind) {
+        this.slotLimit = slotLimit;
         this.log = log;
         this.slices = slices;
         this.changes = changes;
         this.horizon = horizon;
         this.kind = kind;
-        offices = new long[slices.getSlotLimit() / Long.SIZE + 1];
+        offices = new long[slotLimit / Long.SIZE + 1];
         excluded = new long[offices.length];
     }
 
-    static void recordBatch(MembershipLog log, Slices slices, Position position, ChangeSet changes) {
+    static void recordBatch(MembershipLog log, Slices slices, int slotLimit, Position position, ChangeSet changes) {
         log.beginBatch(position);
         for (int slot : changes.getToggledSlots()) {
             BitSet audience = new BitSet();
@@ -53,9 +56,10 @@ final class MembershipRecorder {
             log.appendEvent(
                     new LogEvent(position.horizon(), LogEvent.Kind.OFFICE_TOGGLED, 0, new byte[0], 0), audience, null);
         }
-        MembershipRecorder gains = new MembershipRecorder(log, slices, changes, position.horizon(), LogEvent.Kind.GAIN);
+        MembershipRecorder gains =
+                new MembershipRecorder(log, slices, slotLimit, changes, position.horizon(), LogEvent.Kind.GAIN);
         MembershipRecorder losses =
-                new MembershipRecorder(log, slices, changes, position.horizon(), LogEvent.Kind.LOSS);
+                new MembershipRecorder(log, slices, slotLimit, changes, position.horizon(), LogEvent.Kind.LOSS);
         int start = 0;
         for (int entry = 1; entry <= changes.size(); entry++) {
             if (entry == changes.size()
@@ -108,8 +112,8 @@ final class MembershipRecorder {
                 log.appendEvent(event, audience, null);
             } else {
                 if (!isWindowUnited) {
-                    BitSet union =
-                            new MembershipRecorder(log, slices, changes, horizon, kind).uniteAudiences(entry, end);
+                    BitSet union = new MembershipRecorder(log, slices, slotLimit, changes, horizon, kind)
+                            .uniteAudiences(entry, end);
                     union.or(sharedAudience);
                     sharedAudience = union;
                     isWindowUnited = true;
@@ -145,7 +149,7 @@ final class MembershipRecorder {
             for (int word = 0; word < offices.length; word++) {
                 offices[word] &= ~excluded[word];
             }
-            offices[offices.length - 1] &= (1L << slices.getSlotLimit()) - 1;
+            offices[offices.length - 1] &= (1L << slotLimit) - 1;
             lastAudience = BitSet.valueOf(offices);
         }
         return lastAudience.isEmpty() ? null : lastAudience;

@@ -126,7 +126,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
             unlockMirror();
             current = publishContents();
         } else {
-            // A catch-up to this horizon needs its log events, so readers stay excluded. Live deliveries take no lock.
+
             current.ledger().appendBatch(position, changes, hub::notifyNewHorizon);
             unlockMirror();
         }
