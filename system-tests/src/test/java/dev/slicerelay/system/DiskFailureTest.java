@@ -26,7 +26,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A failed disk never causes a wrong row, and its node recovers by itself. */
 class DiskFailureTest {
-    private static final int FILE_SIZE_LIMIT = 300_000;
+    private static final int FILE_SIZE_LIMIT = 32_768;
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -68,7 +68,7 @@ class DiskFailureTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void officeRetriesWholeDeliveryOnFullDisk() {
-        assertRecoveryFromFailedWrites(office, "File too large|SQLITE_IOERR|SQLITE_FULL");
+        assertRecoveryFromFailedWrites(office, "File too large|disk I/O error");
     }
 
     private void restartRelayAfter(Runnable damageDisk) {
