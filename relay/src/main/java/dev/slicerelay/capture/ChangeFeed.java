@@ -170,8 +170,12 @@ public final class ChangeFeed implements AutoCloseable {
     /** Returns the delay before the next attempt. */
     private Duration reportFailure(Exception failure) {
         boolean fromSource = failure instanceof SQLException || failure instanceof ConfigurationException;
-        String message =
-                fromSource ? String.valueOf(failure.getMessage()) : "the relay cannot apply changes: " + failure;
+        String message = fromSource
+                ? String.valueOf(failure.getMessage())
+                : "the relay cannot apply changes: " + failure
+                        + (failure.getCause() == null
+                                ? ""
+                                : ": " + failure.getCause().getMessage());
         boolean repeated = message.equals(lastFailure);
         lastFailure = message;
         if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
