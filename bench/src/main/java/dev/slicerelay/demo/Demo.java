@@ -216,7 +216,9 @@ public final class Demo {
             output.println("\nThe cluster keeps running under load. Ctrl-C stops it and deletes its files.");
             printLine("Console:   http://%s/", consoleAddress);
             printLine("Office 1:  %s", getOffice(1).getDatabase().getTarget());
-            printLine("Commands:  export SLICERELAY_SOURCE='%s'", source.getTarget());
+            printLine(
+                    "Commands:  export SLICERELAY_SOURCE='%s'",
+                    source.getTarget().replaceFirst("^jdbc:", ""));
             printLine("           %s status", launcher);
             Thread.currentThread().join();
         }

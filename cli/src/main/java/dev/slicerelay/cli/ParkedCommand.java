@@ -99,8 +99,8 @@ final class ParkedCommand {
         private @Nullable String officeId;
 
         @Override
-        int runCommand(Source source) throws SQLException, IOException {
-            List<String> officeIds = new RelayCommands(source, FleetStatus.read(source))
+        int runCommand(Source source) throws SQLException, IOException, InterruptedException {
+            List<String> officeIds = new RelayCommands(source, FleetStatus.readAfterHandovers(source))
                     .retryParked(officeId == null ? null : OfficeIds.resolveId(source, officeId));
             printResult(
                     Map.of("offices", officeIds),

@@ -57,8 +57,8 @@ final class VerifyCommand extends SourceCommand {
     private record Result(boolean exact, List<OfficeResult> offices, List<String> skipped) {}
 
     @Override
-    int runCommand(Source source) throws SQLException {
-        FleetStatus fleet = FleetStatus.read(source);
+    int runCommand(Source source) throws SQLException, InterruptedException {
+        FleetStatus fleet = FleetStatus.readAfterHandovers(source);
         RelayCommands relays = new RelayCommands(source, fleet);
         List<String> selectedIds =
                 officeIds.isEmpty() ? listOffices(fleet, true) : OfficeIds.resolveIds(source, officeIds);

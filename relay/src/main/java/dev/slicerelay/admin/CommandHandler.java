@@ -5,7 +5,6 @@ import dev.slicerelay.transport.AdminHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the JSON requests of {@link RelayCommands} from a relay's {@link RelayOperations}. */
@@ -35,10 +34,15 @@ public final class CommandHandler implements AdminHandler {
     }
 
     private List<String> retryParked(@Nullable String officeId) {
-        Stream<String> officeIds = officeId == null
-                ? operations.listSessions().stream().map(SessionStatus::officeId)
-                : Stream.of(officeId);
-        return officeIds.filter(operations::retryParked).toList();
+        if (officeId == null) {
+            return operations.listSessions().stream()
+                    .map(SessionStatus::officeId)
+                    .filter(operations::retryParked)
+                    .toList();
+        } else if (!operations.retryParked(officeId)) {
+            throw new IllegalStateException("office " + officeId + " is not connected");
+        }
+        return List.of(officeId);
     }
 
     /** Sends the full parts, and returns the remaining keys. */

@@ -5,10 +5,12 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param offices every office that has a token or has connected, worst first
  */
 public record FleetStatus(Capture source, List<String> problems, List<RelayStatus> relays, List<OfficeStatus> offices) {
+    private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(200);
     private static final String PAUSED_PREFIX = "Delivery is paused: ";
 
     /** The components are those of {@link SourceStatus}. */
@@ -66,6 +69,18 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
                         ? null
                         : new OldestTransaction(oldest.pid(), oldest.age().toMillis()));
         return new FleetStatus(capture, listProblems(status, relays, offices), relays, offices);
+    }
+
+    /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay. */
+    public static FleetStatus readAfterHandovers(Source source) throws SQLException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(OfficeStatus.HANDOVER_TIMEOUT_MILLIS);
+        FleetStatus fleet = read(source);
+        while (fleet.offices().stream().anyMatch(OfficeStatus::mayBeInHandover)
+                && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(HANDOVER_POLL_INTERVAL);
+            fleet = read(source);
+        }
+        return fleet;
     }
 
     public Optional<OfficeStatus> findOffice(String officeId) {

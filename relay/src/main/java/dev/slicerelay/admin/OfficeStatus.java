@@ -33,6 +33,9 @@ public record OfficeStatus(
         long expectedRowCount,
         long repairedRowCount,
         String error) {
+    /** An office that moves to another relay closes one session before it opens the next. This bounds the gap. */
+    static final long HANDOVER_TIMEOUT_MILLIS = 3_000;
+
     /** Orders the offices that need attention first. Lag counts in whole seconds, so the order of current offices is stable. */
     static final Comparator<OfficeStatus> WORST_FIRST = Comparator.comparing(OfficeStatus::state)
             .thenComparingLong(office -> -office.parkedCount())
@@ -76,6 +79,10 @@ public record OfficeStatus(
                 report.expectedRowCount(),
                 report.repairedRowCount(),
                 report.error());
+    }
+
+    boolean mayBeInHandover() {
+        return state == State.DISCONNECTED && silenceMillis < HANDOVER_TIMEOUT_MILLIS;
     }
 
     OfficeStatus withError(String newError) {

@@ -90,9 +90,10 @@ public final class OfficeWaiter {
     }
 
     private boolean isReconnecting(PublishedState.OfficeRow office) {
-        return office.interrupted()
-                && !hasConnectionTimedOut()
-                && (rebuildObserved || office.ageMillis() < MAX_INTERRUPTION_AGE.toMillis());
+        boolean inHandover = office.relay() != null && office.ageMillis() < OfficeStatus.HANDOVER_TIMEOUT_MILLIS;
+        boolean interrupted =
+                office.interrupted() && (rebuildObserved || office.ageMillis() < MAX_INTERRUPTION_AGE.toMillis());
+        return (inHandover || interrupted) && !hasConnectionTimedOut();
     }
 
     private void announceTarget() throws SQLException {

@@ -10,6 +10,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,18 +23,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request to a relay that can answer it, at the address that the relay has published. Thread-safe. */
 public final class RelayCommands {
+    private static final int MAX_OFFICE_ATTEMPT_COUNT = 3;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private final Source source;
     private final AdminClient client;
     private final FleetStatus fleet;
 
     public RelayCommands(Source source, FleetStatus fleet) throws SQLException {
         client = new AdminClient(new SecurityStore(source).readSettings());
+        this.source = source;
         this.fleet = fleet;
     }
 
     /** Asks {@code officeId}, or every connected office if it is null, to retry. Returns the ids of those asked. */
     public List<String> retryParked(@Nullable String officeId) throws IOException {
+        if (officeId != null) {
+            return List.of(requestFromOffice(officeId, new CommandRequest.Retry(officeId), String[].class));
+        }
         List<String> officeIds = new ArrayList<>();
-        for (String relay : officeId == null ? listReadyRelays() : List.of(getConnectedRelay(officeId))) {
+        for (String relay : listReadyRelays()) {
             officeIds.addAll(List.of(requestValue(List.of(relay), new CommandRequest.Retry(officeId), String[].class)));
         }
         return officeIds;
@@ -48,10 +57,8 @@ public final class RelayCommands {
     }
 
     public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {
-        return requestValue(
-                List.of(getConnectedRelay(officeId)),
-                new CommandRequest.Verify(officeId, repair),
-                RelayOperations.Verification.class);
+        return requestFromOffice(
+                officeId, new CommandRequest.Verify(officeId, repair), RelayOperations.Verification.class);
     }
 
     /** See {@link RelayOperations#countLedgerRows}. */
@@ -88,7 +95,34 @@ public final class RelayCommands {
         return relays;
     }
 
-    private String getConnectedRelay(String officeId) throws IOException {
+    /** Sends {@code request} to the office's relay, and follows the office if it moves meanwhile. */
+    private <T> T requestFromOffice(String officeId, CommandRequest request, Class<T> type) throws IOException {
+        String relay = getConnectedRelay(fleet, officeId);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return requestValue(List.of(relay), request, type);
+            } catch (IOException e) {
+                if (attempt == MAX_OFFICE_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                relay = getConnectedRelay(rereadFleet(), officeId);
+            }
+        }
+    }
+
+    private FleetStatus rereadFleet() throws IOException {
+        try {
+            Thread.sleep(RETRY_DELAY);
+            return FleetStatus.readAfterHandovers(source);
+        } catch (SQLException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while locating an office", e);
+        }
+    }
+
+    private static String getConnectedRelay(FleetStatus fleet, String officeId) throws IOException {
         return fleet.findOffice(officeId)
                 .filter(OfficeStatus::connected)
                 .map(OfficeStatus::relay)

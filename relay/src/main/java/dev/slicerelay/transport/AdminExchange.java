@@ -61,7 +61,9 @@ final class AdminExchange implements Link.Listener {
             sendRejection(Message.Rejection.Reason.PROTOCOL_ERROR, e);
         } catch (RuntimeException e) {
             if (!closed) {
-                LOG.warn("A command failed", e);
+                // The client reports the failure, which is routine when an office moves to another relay.
+                LOG.info("A command failed: {}", e.toString());
+                LOG.debug("Cause of the failed command", e);
             }
             sendRejection(Message.Rejection.Reason.UNAVAILABLE, e);
         } finally {

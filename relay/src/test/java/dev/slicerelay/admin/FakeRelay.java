@@ -38,7 +38,7 @@ public final class FakeRelay implements RelayOperations {
     }
 
     /** Sets the session of office 1. */
-    public SessionStatus setSession(Position position, long rowCount, String error) {
+    public void setSession(Position position, long rowCount, String error) {
         sessions = List.of(new SessionStatus(
                 "1",
                 SessionStatus.Phase.LIVE,
@@ -49,7 +49,6 @@ public final class FakeRelay implements RelayOperations {
                 0,
                 0,
                 0));
-        return sessions.getFirst();
     }
 
     public void removeSession() {

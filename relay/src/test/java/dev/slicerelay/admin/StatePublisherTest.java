@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.delivery.Link;
+import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.transport.RelayServer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,6 +112,45 @@ final class StatePublisherTest {
         assertThat(OfficeWaiter.waitForOffices(source, List.of(), Duration.ofMillis(500), _ -> {})
                         .pending())
                 .containsExactly("1");
+    }
+
+    @Test
+    void commandFollowsAnOfficeThatMovesToAnotherRelay() throws Exception {
+        publisher.close();
+        FakeRelay nextRelay = new FakeRelay();
+        try (Authenticator authenticator = Authenticator.start(source);
+                RelayServer server = startServer(authenticator, relay);
+                RelayServer nextServer = startServer(authenticator, nextRelay);
+                StatePublisher previous = new StatePublisher(source, new Endpoint("127.0.0.1", server.getPort()));
+                StatePublisher next = new StatePublisher(source, new Endpoint("127.0.0.1", nextServer.getPort()))) {
+            previous.start(relay);
+            next.start(nextRelay);
+            waitForOffice(OfficeStatus::connected);
+            RelayCommands commands = new RelayCommands(source, FleetStatus.read(source));
+
+            relay.removeSession();
+            nextRelay.setSession(Position.NONE, 2, "");
+
+            assertThat(commands.retryParked("1")).containsExactly("1");
+        }
+    }
+
+    private static RelayServer startServer(Authenticator authenticator, FakeRelay operations) {
+        return RelayServer.start(
+                new Endpoint("127.0.0.1", 0),
+                authenticator,
+                new SessionAcceptor() {
+                    @Override
+                    public Link.Listener openSession(Message.Hello hello, Link link) {
+                        throw new AssertionError("unexpected office connection");
+                    }
+
+                    @Override
+                    public boolean hasBeenReady(Duration duration) {
+                        return true;
+                    }
+                },
+                new CommandHandler(operations));
     }
 
     private StatePublisher startPublisher(String host, FakeRelay operations) {
