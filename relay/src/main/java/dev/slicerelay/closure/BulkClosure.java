@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the indexes, edges and office sets of a load in whole-table passes. Indexing and linking run in parallel. */
@@ -51,7 +52,7 @@ final class BulkClosure {
                 edge -> edge.linkAllChildren(
                         tables.get(edge.foreignKey.childTable()).getRowLimit()));
         for (Stage stage : stages) {
-            stage.layers().forEach(BulkClosure::buildInputMultisets);
+            stage.layers().forEach(this::buildInputMultisets);
             stage.loadSets();
         }
     }
@@ -115,34 +116,36 @@ final class BulkClosure {
         }
     }
 
-    private static void buildInputMultisets(Layer layer) {
+    private void buildInputMultisets(Layer layer) {
         Map<PagedArray, List<Flow.ToParent>> groups = new LinkedHashMap<>();
         for (Flow input : layer.inputs) {
             if (input instanceof Flow.ToParent flow) {
                 groups.computeIfAbsent(flow.handles(), _ -> new ArrayList<>()).add(flow);
             }
         }
-        groups.values().forEach(BulkClosure::buildMultisets);
+        groups.values().forEach(this::buildMultisets);
     }
 
     /**
      * Groups the children's sets by value with a counting sort, and creates each multiset at its final size. Growing all
      * of them together would leave every smaller block on the free lists.
      */
-    private static void buildMultisets(List<Flow.ToParent> flows) {
+    private void buildMultisets(List<Flow.ToParent> flows) {
         Flow.ToParent first = flows.getFirst();
         int valueLimit = first.edge().domain.index().getIdLimit();
         try (PagedMemory temporary = new PagedMemory()) {
             PagedArray offsets = temporary.createArray();
             PagedArray sortedSets = temporary.createArray();
-            visitReferences(flows, (value, _) -> offsets.setInt(value, offsets.getInt(value) + 1));
+            offsets.reserveBytes((long) valueLimit * Integer.BYTES);
+            visitReferences(flows, valueLimit, (value, _) -> offsets.setInt(value, offsets.getInt(value) + 1));
             int offset = 0;
             for (int value = 0; value < valueLimit; value++) {
                 int count = offsets.getInt(value);
                 offsets.setInt(value, offset);
                 offset = Math.addExact(offset, count);
             }
-            visitReferences(flows, (value, set) -> {
+            sortedSets.reserveBytes((long) offset * Integer.BYTES);
+            visitReferences(flows, valueLimit, (value, set) -> {
                 int index = offsets.getInt(value);
                 sortedSets.setInt(index, set);
                 offsets.setInt(value, index + 1);
@@ -163,11 +166,21 @@ final class BulkClosure {
         void accept(int value, int childSet);
     }
 
-    private static void visitReferences(List<Flow.ToParent> flows, ReferenceConsumer consumer) {
+    /** Each task scans all references, which is cheap, and passes on those to its own range of values. */
+    private void visitReferences(List<Flow.ToParent> flows, int valueLimit, ReferenceConsumer consumer) {
+        long taskCount = Runtime.getRuntime().availableProcessors();
+        runTasks(
+                LongStream.range(0, taskCount).boxed().toList(),
+                task -> visitRange(
+                        flows, valueLimit * task / taskCount, valueLimit * (task + 1) / taskCount, consumer));
+    }
+
+    private static void visitRange(
+            List<Flow.ToParent> flows, long fromValue, long toValue, ReferenceConsumer consumer) {
         for (Flow.ToParent flow : flows) {
-            for (int row = 0; row < flow.source().table.getRowLimit(); row++) {
+            for (int row = 0, rowLimit = flow.source().table.getRowLimit(); row < rowLimit; row++) {
                 int value = flow.edge().getValue(row);
-                if (value != NOT_FOUND) {
+                if (value >= fromValue && value < toValue) {
                     consumer.accept(value, flow.source().getSet(row));
                 }
             }

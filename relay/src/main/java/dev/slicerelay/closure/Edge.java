@@ -103,9 +103,9 @@ final class Edge {
         }
         int[] valueIds = domain.index().findIds(queuedKeys, prefetcher);
         if (!childFlows.isEmpty()) {
-            prefetchChildren(prefetcher.startAt(valueIds, valueIds.length));
+            prefetchChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }
-        parentFlows.forEach(flow -> flow.prefetchMultisets(prefetcher.startAt(valueIds, valueIds.length)));
+        parentFlows.forEach(flow -> flow.prefetchMultisets(prefetcher.startAt(valueIds, 0, valueIds.length)));
         for (int index = 0; index < valueIds.length; index++) {
             byte[] key = queuedKeys.get(index);
             boolean isNewValue = key != null && valueIds[index] == NOT_FOUND;

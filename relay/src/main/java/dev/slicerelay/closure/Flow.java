@@ -25,9 +25,6 @@ sealed interface Flow {
     /** Loads what {@link #addInput} reads for a chain of rows of the target. */
     void prefetchInputs(Prefetcher rows);
 
-    /** Loads what {@link #propagateChange} reads for a chain of rows of the source. */
-    default void prefetchOutputs(Prefetcher rows) {}
-
     /** Returns the rows of the source that contribute to a row of the target. It may scan the source. */
     IntStream findSourceRows(int row);
 
@@ -83,8 +80,8 @@ sealed interface Flow {
             source.prefetchSets(edge.domain.followOwners(edge.followValues(rows)));
         }
 
-        @Override
-        public void prefetchOutputs(Prefetcher rows) {
+        /** Loads what {@link #propagateChange} reads for a chain of rows of the source. */
+        void prefetchChildren(Prefetcher rows) {
             edge.prefetchChildren(edge.domain.followValues(rows));
         }
     }
@@ -120,11 +117,6 @@ sealed interface Flow {
             prefetchMultisets(edge.domain.followValues(rows));
         }
 
-        @Override
-        public void prefetchOutputs(Prefetcher rows) {
-            prefetchMultisets(edge.followValues(rows));
-        }
-
         void prefetchMultisets(Prefetcher valueIds) {
             multisets.prefetchMultisets(valueIds.followValues(handles));
         }
@@ -144,6 +136,11 @@ sealed interface Flow {
             if (newHandle != oldHandle) {
                 handles.setInt(value, newHandle);
             }
+            invalidateParent(value, oldSet, newSet);
+        }
+
+        /** States that the multiset of {@code value} has had {@code oldSet} replaced by {@code newSet}. */
+        void invalidateParent(int value, int oldSet, int newSet) {
             int parent = edge.domain.getOwner(value);
             if (parent != NOT_FOUND && Math.max(oldSet, newSet) > EMPTY) {
                 target.invalidateRow(parent, target.needsRetraction(Math.max(oldSet, EMPTY), Math.max(newSet, EMPTY)));

@@ -1,6 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
@@ -8,16 +7,15 @@ import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SetUnion;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
  * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
  */
 final class Layer implements AutoCloseable {
-    private static final int MIN_PREFETCHED_ROWS = 4;
 
     final TableGraph table;
 
@@ -40,7 +38,6 @@ final class Layer implements AutoCloseable {
     private final RowSet invalidRows = new RowSet();
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();
-    private final IntArrayList group = new IntArrayList();
 
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
     private SpillArray savedSets;
@@ -64,6 +61,10 @@ final class Layer implements AutoCloseable {
 
     boolean isCyclic() {
         return !internalInputs.isEmpty();
+    }
+
+    List<Flow> getExternalOutputs() {
+        return externalOutputs;
     }
 
     boolean hasInternalOutput(Flow flow) {
@@ -91,22 +92,18 @@ final class Layer implements AutoCloseable {
     boolean retractRows() {
         boolean hasWork = !retractedRows.isUnused();
         if (hasWork) {
-            retractedRows.drain(row -> evaluateRow(row, false));
+            retractedRows.drain(row -> evaluateCyclicRow(row, false));
         }
         return hasWork;
     }
 
     /** Evaluates the invalid rows, and returns whether there were any. */
-    boolean evaluateRows() {
+    boolean evaluateRows(GroupEvaluator evaluator) {
         boolean hasWork = !invalidRows.isUnused();
-        if (hasWork) {
-            invalidRows.drain(row -> {
-                group.add(row);
-                if (group.size() == Prefetcher.GROUP_SIZE) {
-                    evaluateGroup();
-                }
-            });
-            evaluateGroup();
+        if (hasWork && isCyclic()) {
+            invalidRows.drain(row -> evaluateCyclicRow(row, true));
+        } else if (hasWork) {
+            evaluator.evaluateRows(this, invalidRows);
         }
         return hasWork;
     }
@@ -116,46 +113,44 @@ final class Layer implements AutoCloseable {
         sets.prefetchSets(rows.followValues(setsByRow));
     }
 
-    private void evaluateGroup() {
-        if (group.size() >= MIN_PREFETCHED_ROWS) {
-            prefetchSets(startPrefetch());
-            table.index.prefetchAddresses(startPrefetch());
-            externalInputs.forEach(flow -> flow.prefetchInputs(startPrefetch()));
-            externalOutputs.forEach(flow -> flow.prefetchOutputs(startPrefetch()));
-        }
-        for (int index = 0; index < group.size(); index++) {
-            evaluateRow(group.getInt(index), true);
-        }
-        group.clear();
+    /** Loads what the evaluation of some rows reads. {@code rows} starts a new chain at them. */
+    void prefetchInputs(Supplier<Prefetcher> rows) {
+        prefetchSets(rows.get());
+        table.index.prefetchAddresses(rows.get());
+        externalInputs.forEach(flow -> flow.prefetchInputs(rows.get()));
     }
 
-    private Prefetcher startPrefetch() {
-        return storage.getPrefetcher().startAt(group.elements(), group.size());
-    }
-
-    private void evaluateRow(int row, boolean usesInternalInputs) {
+    private void evaluateCyclicRow(int row, boolean usesInternalInputs) {
         int oldSet = getSet(row);
         int newSet = computeSet(row, oldSet, usesInternalInputs);
         if (newSet == oldSet) {
             return;
         }
-        if (equals(table.getSliceLayer())) {
-            table.changes.recordRow(row, table.index.getAddress(row), oldSet);
-        }
-        if (!isCyclic()) {
-            propagateChange(externalOutputs, row, oldSet, newSet);
-        } else if (savedRows.add(row)) {
+        if (savedRows.add(row)) {
             sets.retainSet(oldSet);
             savedSets.add(((long) row << 32) | oldSet);
+        }
+        changeSet(row, oldSet, newSet);
+    }
+
+    /** Stores and records a row's new set. The caller informs the later stages. */
+    void changeSet(int row, int oldSet, int newSet) {
+        if (equals(table.getSliceLayer())) {
+            table.changes.recordRow(row, table.index.getAddress(row), oldSet);
         }
         assignSet(row, oldSet, newSet);
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
+        addInputs(row, usesInternalInputs, storage.getUnion());
+        return storage.getUnion().finishUnion(currentSet);
+    }
+
+    /** Adds the row's seeds and inputs to {@code union}. Several threads may call it while none writes. */
+    void addInputs(int row, boolean usesInternalInputs, SetUnion union) {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
-            return OfficeSets.EMPTY;
+            return;
         }
-        SetUnion union = storage.getUnion();
         for (int index = 0; index < seeds.size(); index++) {
             union.addSet(seeds.get(index).getSet(row));
         }
@@ -165,7 +160,6 @@ final class Layer implements AutoCloseable {
         for (int index = 0; usesInternalInputs && index < internalInputs.size(); index++) {
             internalInputs.get(index).addInput(row, union);
         }
-        return union.finishUnion(currentSet);
     }
 
     private void assignSet(int row, int oldSet, int newSet) {

@@ -42,6 +42,7 @@ public final class Mirror implements Slices, AutoCloseable {
     private final OfficeDirectory offices;
     private final List<TableGraph> tables = new ArrayList<>();
     private final List<Stage> stages;
+    private final GroupEvaluator evaluator;
     private final ChangeSet emptyChangeSet;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -56,6 +57,7 @@ public final class Mirror implements Slices, AutoCloseable {
             tables.add(new TableGraph(tables.size(), table, storage));
         }
         stages = new GraphBuilder(definition, storage, offices, tables).buildStages();
+        evaluator = new GroupEvaluator(storage);
         emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
@@ -140,7 +142,7 @@ public final class Mirror implements Slices, AutoCloseable {
         if (!offices.getResolvedMarkers().isEmpty()) {
             tables.forEach(TableGraph::resolveNewOffices);
         }
-        stages.forEach(Stage::propagateChanges);
+        stages.forEach(stage -> stage.propagateChanges(evaluator));
         SpillArray entries = storage.createSpillArray();
         try {
             PackedChangeSet.collectEntries(tables, entries);

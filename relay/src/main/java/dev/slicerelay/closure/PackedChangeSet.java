@@ -102,7 +102,7 @@ final class PackedChangeSet implements ChangeSet {
                 setIds[count++] = getNewSet(entry);
             }
             if (count == setIds.length || entry + 1 == toEntry) {
-                sets.prefetchSets(prefetcher.startAt(setIds, count));
+                sets.prefetchSets(prefetcher.startAt(setIds, 0, count));
                 count = 0;
             }
         }

@@ -13,9 +13,9 @@ import java.util.function.Predicate;
  * are evaluated until nothing changes, which only adds offices and so ends at the least fixed point.
  */
 record Stage(List<Layer> layers) {
-    void propagateChanges() {
+    void propagateChanges(GroupEvaluator evaluator) {
         repeatUntilIdle(Layer::retractRows);
-        repeatUntilIdle(Layer::evaluateRows);
+        repeatUntilIdle(layer -> layer.evaluateRows(evaluator));
         layers.forEach(Layer::publishChanges);
         // Restoring a set id invalidates the row's neighbors, although no members changed.
         layers.forEach(Layer::clearInvalidRows);

@@ -118,7 +118,7 @@ final class TableGraph {
         }
         int[] rows = index.findIds(queuedKeys, storage.getPrefetcher());
         index.prefetchImages(rows);
-        sliceLayer.prefetchSets(storage.getPrefetcher().startAt(rows, rows.length));
+        sliceLayer.prefetchSets(storage.getPrefetcher().startAt(rows, 0, rows.length));
         for (int write = 0; write < rows.length; write++) {
             byte[] key = requireNonNull(queuedKeys.get(write));
             byte[] image = queuedImages.get(write);

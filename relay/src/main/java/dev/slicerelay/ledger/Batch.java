@@ -5,13 +5,15 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One horizon's changes, linked to the next horizon, with an index from offices to the entries that concern them. */
 final class Batch {
     private static final int MIN_BLOCK_SIZE = 8;
     private static final int MAX_BLOCK_COUNT = 2048;
-    private static final int PREFETCHED_BLOCK_COUNT = 4;
+    private static final int BLOCKS_PER_TASK = 8;
+    private static final int MIN_PARALLEL_ENTRY_COUNT = 1 << 15;
 
     private final Position position;
     private final ChangeSet changes;
@@ -33,14 +35,11 @@ final class Batch {
         toggledSlots = changes.getToggledSlots();
         blockSize = Math.max(MIN_BLOCK_SIZE, Math.ceilDiv(changes.size(), MAX_BLOCK_COUNT));
         blockCount = Math.ceilDiv(changes.size(), blockSize);
-        long[] words = new long[Math.ceilDiv(slices.getSlotLimit(), Long.SIZE)];
-        blockOffices = new long[words.length * blockCount];
-        for (int block = 0; block < blockCount; block++) {
-            if (block % PREFETCHED_BLOCK_COUNT == 0) {
-                changes.prefetchSets(sets, block * blockSize, getBlockEnd(block + PREFETCHED_BLOCK_COUNT - 1));
-            }
-            indexBlock(block, words);
-        }
+        int wordCount = Math.ceilDiv(slices.getSlotLimit(), Long.SIZE);
+        blockOffices = new long[wordCount * blockCount];
+        IntStream tasks = IntStream.range(0, Math.ceilDiv(blockCount, BLOCKS_PER_TASK));
+        (changes.size() < MIN_PARALLEL_ENTRY_COUNT ? tasks : tasks.parallel())
+                .forEach(task -> indexBlocks(task * BLOCKS_PER_TASK, new long[wordCount]));
     }
 
     Position getPosition() {
@@ -119,6 +118,14 @@ final class Batch {
 
     private int getBlockEnd(int block) {
         return Math.min(changes.size(), (block + 1) * blockSize);
+    }
+
+    private void indexBlocks(int firstBlock, long[] words) {
+        int endBlock = Math.min(blockCount, firstBlock + BLOCKS_PER_TASK);
+        changes.prefetchSets(sets, firstBlock * blockSize, getBlockEnd(endBlock - 1));
+        for (int block = firstBlock; block < endBlock; block++) {
+            indexBlock(block, words);
+        }
     }
 
     private void indexBlock(int block, long[] words) {

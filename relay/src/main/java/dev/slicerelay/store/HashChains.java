@@ -35,7 +35,7 @@ final class HashChains {
         for (int index = 0; index < count; index++) {
             hashes[index] = getBucket(hashes[index]);
         }
-        prefetcher.startAt(hashes, count).followLinks(buckets);
+        prefetcher.startAt(hashes, 0, count).followLinks(buckets);
         for (int depth = 0; depth < 2 * IDS_PER_BUCKET; depth++) {
             prefetcher.followRecords(nodes, 2, 1, -1);
         }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An unbounded off-heap array of zeros that allocates on write and tracks its modified pages for checkpoints.
  *
- * <p>One thread writes. Others may read elements that were published to them, also while the array grows. Before the
- * first checkpoint, several threads may write distinct elements below a {@link #reserveBytes reserved} size.
+ * <p>One thread writes. Others may read elements that were published to them, also while the array grows. While it
+ * does not grow, several threads may write distinct elements below a {@link #reserveBytes reserved} size.
  */
 public final class PagedArray {
     private static final int PAGE_SHIFT = 13;

@@ -12,10 +12,10 @@ public final class Prefetcher {
     private final int[] ids = new int[GROUP_SIZE];
     private int idCount;
 
-    /** Starts a chain at the first {@code count} elements of {@code firstIds}. Negative ids are skipped. */
-    public Prefetcher startAt(int[] firstIds, int count) {
-        System.arraycopy(firstIds, 0, ids, 0, count);
-        idCount = count;
+    /** Starts a chain at the elements of {@code firstIds} in [start, end). Negative ids are skipped. */
+    public Prefetcher startAt(int[] firstIds, int start, int end) {
+        idCount = end - start;
+        System.arraycopy(firstIds, start, ids, 0, idCount);
         return this;
     }
 

@@ -7,7 +7,6 @@ import java.util.Arrays;
  * all rows under one parent change between the same two sets.
  */
 final class SetDelta {
-    private static final int INVALID = Integer.MIN_VALUE;
 
     /** The slots that are in exactly one of the sets. */
     final long[] changedWords = new long[SetStore.MAX_WORDS];
@@ -15,15 +14,17 @@ final class SetDelta {
     /** The slots of the old set. */
     final long[] oldWords = new long[SetStore.MAX_WORDS];
 
-    private int cachedOldSet = INVALID;
+    private long cachedReclaimCount = -1;
+    private int cachedOldSet;
     private int cachedNewSet;
     private boolean hasChanges;
     private boolean hasLosses;
 
     void compareSets(SetStore sets, int oldSet, int newSet) {
-        if (oldSet == cachedOldSet && newSet == cachedNewSet) {
+        if (oldSet == cachedOldSet && newSet == cachedNewSet && sets.getReclaimCount() == cachedReclaimCount) {
             return;
         }
+        cachedReclaimCount = sets.getReclaimCount();
         cachedOldSet = oldSet;
         cachedNewSet = newSet;
         int wordCount = sets.getWordCount();
@@ -50,8 +51,11 @@ final class SetDelta {
         return hasLosses;
     }
 
-    /** Must be called before a set id is reused. */
-    void invalidate() {
-        cachedOldSet = INVALID;
+    boolean hasEqualMembers(SetStore sets, int oldSet, int newSet) {
+        if (oldSet == newSet || Math.min(oldSet, newSet) < SetStore.FIRST_STORED_SET) {
+            return oldSet == newSet;
+        }
+        compareSets(sets, oldSet, newSet);
+        return !hasChanges;
     }
 }

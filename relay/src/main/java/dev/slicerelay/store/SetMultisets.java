@@ -27,9 +27,56 @@ public final class SetMultisets {
     private int length;
 
     SetMultisets(PagedMemory memory, SetStore sets) {
+        this(new BlockHeap(memory), sets);
+    }
+
+    private SetMultisets(BlockHeap heap, SetStore sets) {
         this.sets = sets;
-        heap = new BlockHeap(memory);
+        this.heap = heap;
         counters = new SlotCounters(heap, sets);
+    }
+
+    /** Returns a view of the same multisets for another thread. */
+    public SetMultisets createView() {
+        return new SetMultisets(heap, sets);
+    }
+
+    /**
+     * Replaces one set by another in the multiset at {@code index} of {@code handles}. It returns false and changes nothing
+     * if that would allocate or free a block, so several views may call it at once for distinct multisets.
+     */
+    public boolean tryReplaceSet(PagedArray handles, int index, int removedSet, int addedSet) {
+        int handle = handles.getInt(index);
+        if (!readList(handle)) {
+            boolean fits = counters.fitsReplacement(handle, removedSet, addedSet);
+            if (fits) {
+                counters.replaceSet(handle, removedSet, addedSet);
+            }
+            return fits;
+        }
+        int oldSizeClass = getSizeClass();
+        removeEntry(removedSet);
+        addEntry(addedSet);
+        if (length > getMaxListLength() || getSizeClass() != oldSizeClass) {
+            return false;
+        }
+        int newHandle = writeList(handle);
+        if (newHandle != handle) {
+            handles.setInt(index, newHandle);
+        }
+        return true;
+    }
+
+    /** Returns the size class of the block for {@link #entries}, or -1 if they need none. */
+    private int getSizeClass() {
+        return isPackable() ? -1 : BlockHeap.getSizeClass((1 + length) * Integer.BYTES);
+    }
+
+    private boolean isPackable() {
+        return length > 0
+                && entries[0] < SetStore.FIRST_STORED_SET
+                && length == Math.min(getCount(0), 2)
+                && getCount(0) <= MAX_PACKED_COUNT;
     }
 
     /** Removes one occurrence of {@code removedSet}, adds one of {@code addedSet}, and returns the new handle. */
@@ -65,14 +112,22 @@ public final class SetMultisets {
         heap.prefetchBlocks(handles, 0, 3);
     }
 
+    /** Adds the multiset's sets to {@code union}. Several threads may call it while none writes. */
     public void addUnion(int handle, SetUnion union) {
-        if (!readList(handle)) {
-            counters.addUnion(handle, union);
+        if (handle <= 0) {
+            union.addSet(-handle % SetStore.FIRST_STORED_SET);
             return;
         }
-        for (int index = 0; index < length; index++) {
-            if (entries[index] > 0) {
-                union.addSet(entries[index]);
+        ByteBuffer chunk = heap.getChunk(handle);
+        int offset = BlockHeap.getOffset(handle);
+        int entryCount = chunk.getInt(offset);
+        if (entryCount < 0) {
+            counters.addUnion(handle, union);
+        }
+        for (int index = 1; index <= entryCount; index++) {
+            int entry = chunk.getInt(offset + index * Integer.BYTES);
+            if (entry > 0) {
+                union.addSet(entry);
             }
         }
     }
@@ -100,10 +155,7 @@ public final class SetMultisets {
     }
 
     private int writeList(int oldHandle) {
-        boolean isPacked = length > 0
-                && entries[0] < SetStore.FIRST_STORED_SET
-                && length == Math.min(getCount(0), 2)
-                && getCount(0) <= MAX_PACKED_COUNT;
+        boolean isPacked = isPackable();
         boolean isList = length > 0 && !isPacked && length <= getMaxListLength();
         int byteCount = (1 + length) * Integer.BYTES;
         int block = oldHandle;

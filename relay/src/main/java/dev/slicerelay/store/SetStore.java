@@ -23,6 +23,7 @@ public final class SetStore implements OfficeSets {
     private final Scalar wordCount;
     private final LongSupplier committedHorizon;
     private final SetDelta delta = new SetDelta();
+    private long reclaimCount;
 
     SetStore(PagedMemory memory, LongSupplier committedHorizon) {
         this.committedHorizon = committedHorizon;
@@ -104,7 +105,7 @@ public final class SetStore implements OfficeSets {
     }
 
     /** Returns a set with the members in {@code words}, which the caller must {@link #retainSet retain}. */
-    int createSet(long[] words) {
+    public int createSet(long[] words) {
         int memberCount = 0;
         int usedWords = 0;
         for (int index = 0; index < getWordCount(); index++) {
@@ -158,7 +159,7 @@ public final class SetStore implements OfficeSets {
 
     /** Frees the sets that are needed only before {@code horizon}. */
     void reclaimSets(long horizon) {
-        delta.invalidate();
+        reclaimCount++;
         retired.drainItems(
                 horizon,
                 Long.MAX_VALUE,
@@ -166,9 +167,7 @@ public final class SetStore implements OfficeSets {
     }
 
     public boolean hasEqualMembers(int oldSet, int newSet) {
-        return oldSet == newSet
-                || (Math.min(oldSet, newSet) >= FIRST_STORED_SET
-                        && !computeDelta(oldSet, newSet).hasChanges());
+        return delta.hasEqualMembers(this, oldSet, newSet);
     }
 
     /** Returns whether {@code oldSet} has a member that {@code newSet} lacks. */
@@ -176,12 +175,12 @@ public final class SetStore implements OfficeSets {
         if (oldSet == EMPTY || newSet == ALL) {
             return false;
         }
-        return oldSet == ALL || computeDelta(oldSet, newSet).hasLosses();
+        delta.compareSets(this, oldSet, newSet);
+        return oldSet == ALL || delta.hasLosses();
     }
 
-    /** Returns a shared object that the next call overwrites. */
-    SetDelta computeDelta(int oldSet, int newSet) {
-        delta.compareSets(this, oldSet, newSet);
-        return delta;
+    /** Returns a number that changes before any set id is reused. */
+    long getReclaimCount() {
+        return reclaimCount;
     }
 }

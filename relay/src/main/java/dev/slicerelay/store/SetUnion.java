@@ -7,13 +7,18 @@ import java.util.Arrays;
 
 /** A reusable accumulator of a union of office sets. It decodes no set until it has two distinct inputs. */
 public final class SetUnion {
+    /** Stands for a union that differs from the sets that it was compared with. */
+    public static final int NEW_SET = -1;
+
     private final SetStore sets;
+    private final SetDelta delta = new SetDelta();
     private final long[] words = new long[SetStore.MAX_WORDS];
     private final long[] comparedWords = new long[SetStore.MAX_WORDS];
     private int firstSet = EMPTY;
     private boolean isDecoded;
 
-    SetUnion(SetStore sets) {
+    /** Creates an accumulator for one thread. */
+    public SetUnion(SetStore sets) {
         this.sets = sets;
     }
 
@@ -40,17 +45,28 @@ public final class SetUnion {
      * caller must retain any other result.
      */
     public int finishUnion(int currentSet) {
+        int set = finishWithoutAllocation(currentSet);
+        return set == NEW_SET ? sets.createSet(words) : set;
+    }
+
+    /** Returns the members of the union that was last finished as {@link #NEW_SET}. */
+    public long[] copyMembers() {
+        return Arrays.copyOf(words, sets.getWordCount());
+    }
+
+    /** As {@link #finishUnion}, but returns {@link #NEW_SET} instead of writing to the store. */
+    public int finishWithoutAllocation(int currentSet) {
         int candidate = firstSet;
         boolean isCandidateExact = !isDecoded || candidate == ALL;
         firstSet = EMPTY;
         isDecoded = false;
         if (isCandidateExact) {
-            return sets.hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
+            return delta.hasEqualMembers(sets, currentSet, candidate) ? currentSet : candidate;
         }
         if (matchesWords(currentSet)) {
             return currentSet;
         }
-        return matchesWords(candidate) ? candidate : sets.createSet(words);
+        return matchesWords(candidate) ? candidate : NEW_SET;
     }
 
     private boolean matchesWords(int set) {

@@ -19,6 +19,7 @@ final class SlotCounters {
 
     private final BlockHeap heap;
     private final SetStore sets;
+    private final SetDelta delta = new SetDelta();
     private final long[] carries = new long[SetStore.MAX_WORDS];
 
     SlotCounters(BlockHeap heap, SetStore sets) {
@@ -49,12 +50,33 @@ final class SlotCounters {
         if (allGrowth != 0) {
             heap.addInt(block, ALL_COUNT, allGrowth);
         }
-        SetDelta delta = sets.computeDelta(removedSet, addedSet);
-        return delta.hasChanges() ? applyDelta(block, delta) : block;
+        delta.compareSets(sets, removedSet, addedSet);
+        return delta.hasChanges() ? applyDelta(block) : block;
+    }
+
+    /** Returns whether replacing one set by another fits in the block: it has every slot, and no counter overflows. */
+    boolean fitsReplacement(int block, int removedSet, int addedSet) {
+        int wordCount = sets.getWordCount();
+        if (heap.getInt(block, WORD_COUNT) < wordCount) {
+            return false;
+        }
+        delta.compareSets(sets, removedSet, addedSet);
+        ByteBuffer chunk = heap.getChunk(block);
+        int planeCount = -heap.getInt(block, PLANE_COUNT);
+        for (int index = 0; index < wordCount; index++) {
+            long overflowing = delta.changedWords[index] & ~delta.oldWords[index];
+            for (int plane = planeCount - 1; plane >= 0 && overflowing != 0; plane--) {
+                overflowing &= chunk.getLong(getPlaneOffset(block, plane, wordCount) + index * Long.BYTES);
+            }
+            if (overflowing != 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Increments the gained slots and decrements the lost ones in one ripple-carry pass. */
-    private int applyDelta(int oldBlock, SetDelta delta) {
+    private int applyDelta(int oldBlock) {
         int wordCount = sets.getWordCount();
         int planeCount = -heap.getInt(oldBlock, PLANE_COUNT);
         int block = heap.getInt(oldBlock, WORD_COUNT) < wordCount ? resizeBlock(oldBlock, planeCount) : oldBlock;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.store.RowImages;
 import java.io.IOException;
@@ -107,6 +108,60 @@ class MirrorTest {
         }
         commitAndRelease();
         assertThatThrownBy(() -> changes.getRow(rowCount)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void parallelEvaluationDuringACheckpointEqualsALoad(@TempDir Path otherDirectory) {
+        SyntheticFinvale data = new SyntheticFinvale(500_000, 300);
+        data.loadInto(mirror);
+        commitNext(mirror);
+        List<Long> loadedHashes = hashOfficeSets(mirror);
+        CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
+        for (int move = 0; move < 12; move++) {
+            data.moveList(mirror, move % 8, move < 8);
+            commitAndRelease();
+        }
+        checkpoint.join();
+        try (Mirror reloaded = Mirror.create(otherDirectory, mirror.getDefinition())) {
+            for (Entity entity : Entity.values()) {
+                int table = entity.ordinal();
+                reloaded.loadRows(
+                        table,
+                        listRows(mirror, table)
+                                .mapToObj(row -> mirror.getImages().readImage(mirror.getAddress(table, row)))
+                                .toList());
+            }
+            commitNext(reloaded);
+            assertThat(hashOfficeSets(mirror))
+                    .isEqualTo(hashOfficeSets(reloaded))
+                    .isNotEqualTo(loadedHashes);
+        }
+        mirror.close();
+        try (Mirror reopened = Mirror.open(directory, mirror.getDefinition()).orElseThrow()) {
+            assertThat(hashOfficeSets(reopened)).isEqualTo(loadedHashes);
+            for (boolean isForward : List.of(true, false)) {
+                data.moveList(reopened, 0, isForward);
+                commitNext(reopened);
+            }
+            assertThat(hashOfficeSets(reopened)).isEqualTo(loadedHashes);
+        }
+    }
+
+    private static IntStream listRows(Mirror source, int table) {
+        return IntStream.range(0, source.getRowLimit(table))
+                .filter(row -> source.getAddress(table, row) != RowImages.ABSENT);
+    }
+
+    private static List<Long> hashOfficeSets(Mirror source) {
+        long[] words = new long[5];
+        return IntStream.range(0, Entity.values().length)
+                .mapToObj(table -> listRows(source, table)
+                        .mapToLong(row -> {
+                            source.getSets().copyWords(source.getSet(table, row), words);
+                            return Arrays.hashCode(words);
+                        })
+                        .reduce(0, Hashing::addLong))
+                .toList();
     }
 
     @Test

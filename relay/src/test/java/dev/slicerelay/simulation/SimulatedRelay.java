@@ -1,5 +1,7 @@
 package dev.slicerelay.simulation;
 
+import java.util.concurrent.CompletionException;
+
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
@@ -142,7 +144,7 @@ final class SimulatedRelay {
             if (position.equals(source.getHead().position)) {
                 instance.replica().confirmCurrent(environment.queue.getNanos(), source.getHistory());
             }
-        } catch (MalformedDataException e) {
+        } catch (MalformedDataException | CompletionException e) {
             if (!disk.mayBeDamaged()) {
                 throw e;
             }
