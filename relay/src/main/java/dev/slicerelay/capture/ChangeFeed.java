@@ -47,6 +47,7 @@ public final class ChangeFeed implements AutoCloseable {
     private Position resumePosition = Position.NONE;
     private long resumeDefinitionId;
     private String lastFailure = "";
+    private String lastBlockedReason = "";
     private int sinkFailureCount;
 
     /**
@@ -160,6 +161,7 @@ public final class ChangeFeed implements AutoCloseable {
             if (confirmations.confirmPoll(connection, poll, startNanos, sink) && !lastFailure.isEmpty()) {
                 LOG.info("Capture has resumed at horizon {}", current.getHorizonNumber());
                 lastFailure = "";
+                lastBlockedReason = "";
                 sinkFailureCount = 0;
             }
             Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
@@ -184,7 +186,12 @@ public final class ChangeFeed implements AutoCloseable {
             }
             return RECONNECT_DELAY;
         }
-        if (!repeated) {
+        if (!repeated && failure instanceof SQLException error && Retries.isLostRace(error)) {
+            LOG.info("Retrying, because {}", message);
+            return RECONNECT_DELAY;
+        }
+        if (!message.equals(lastBlockedReason)) {
+            lastBlockedReason = message;
             LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
         }
         sink.reportBlocked(message);

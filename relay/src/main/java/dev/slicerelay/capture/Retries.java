@@ -44,7 +44,12 @@ final class Retries {
 
     /** On a slow machine one attempt can outlast the timeout, although its retry would succeed at once. */
     private static int getMinimumRetryCount(SQLException conflict) {
-        return LOST_RACE_STATES.contains(conflict.getSQLState()) ? MIN_LOST_RACE_RETRIES : 0;
+        return isLostRace(conflict) ? MIN_LOST_RACE_RETRIES : 0;
+    }
+
+    /** Returns true if a concurrent transaction has committed first, so that a retry waits for nothing. */
+    static boolean isLostRace(SQLException error) {
+        return LOST_RACE_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
     static boolean isConflict(SQLException error) {
