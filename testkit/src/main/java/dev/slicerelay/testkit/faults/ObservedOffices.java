@@ -110,9 +110,7 @@ final class ObservedOffices implements AutoCloseable {
     }
 
     private void checkFinalState(OfficeProcess office) {
-        String rulesText = cluster.getSource()
-                .queryRows("SELECT rules_text FROM fault_test.rules ORDER BY version")
-                .getLast();
+        String rulesText = CommitRecorder.readCurrentRules(cluster.getSource());
         List<String> differences =
                 new SliceOracle(cluster.getSource(), LoadTable.appendRule(rulesText)).findDifferences(office);
         if (!differences.isEmpty()) {

@@ -36,7 +36,7 @@ final class StepRunner {
         this.report = report;
     }
 
-    /** Loads the scenario unless an earlier process has, and installs the current rules. */
+    /** Loads the scenario unless an earlier process has, and completes a pending {@code init}. */
     void prepareSource(LoadTable loadTable) {
         Database source = cluster.getSource();
         if (source.queryLong("SELECT count(to_regclass('fault_test.run'))") == 0) {
@@ -54,9 +54,11 @@ final class StepRunner {
             });
         }
         completedStepCount = (int) source.queryLong("SELECT step_count FROM fault_test.run");
-        installRules(source.queryRows("SELECT rules_text FROM fault_test.rules ORDER BY version")
-                .getLast());
-        source.execute("UPDATE fault_test.run SET installed = true");
+        if (source.queryLong("SELECT count(*) FROM fault_test.rules, fault_test.run WHERE installed") != 1) {
+            installRules(source.queryRows("SELECT rules_text FROM fault_test.rules ORDER BY version")
+                    .getLast());
+            source.execute("UPDATE fault_test.run SET installed = true");
+        }
     }
 
     boolean hasRunEveryStep() {

@@ -1,5 +1,6 @@
 package dev.slicerelay.testkit.history;
 
+import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.oracle.ResolvedRules;
 import dev.slicerelay.testkit.oracle.SourceState;
@@ -61,6 +62,18 @@ public final class CommitRecorder {
     public static void removeOldRules(Connection connection) throws SQLException {
         Queries.execute(
                 connection, "DELETE FROM fault_test.rules WHERE version < (SELECT max(version) FROM fault_test.rules)");
+    }
+
+    /** Returns the newest rules for the oracle, with the current names of their tables and columns. */
+    public static String readCurrentRules(Database source) {
+        int version = (int) source.queryLong("SELECT max(version) FROM fault_test.rules");
+        try (Connection connection = source.connect()) {
+            return new RulesRenamer(connection, version)
+                    .rewriteRules(source.queryRows("SELECT rules_text FROM fault_test.rules WHERE version = " + version)
+                            .getFirst());
+        } catch (SQLException e) {
+            throw new IllegalStateException("Cannot read the recorded rules: " + e.getMessage(), e);
+        }
     }
 
     /** Commits a transaction that changed only {@link #LOAD_TABLE}, and its digest by {@code digestDelta}. */
