@@ -8,6 +8,7 @@ import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.history.CommitRecorder;
 import dev.slicerelay.testkit.history.HistoryChecker;
 import dev.slicerelay.testkit.history.OfficeObserver;
 import dev.slicerelay.testkit.oracle.ResolvedRules;
