@@ -113,7 +113,7 @@ final class JournalReader {
     private static String buildQuery(List<Horizon> horizons) {
         List<String> snapshots =
                 horizons.stream().map(horizon -> "'" + horizon.snapshot() + "'").toList();
-        return "COPY (SELECT batch.index, record.* FROM unnest(ARRAY["
+        return "COPY (SELECT batch.index, xid, relation, old_row, new_row FROM unnest(ARRAY["
                 + String.join(",", snapshots.subList(0, snapshots.size() - 1))
                 + "]::pg_snapshot[], ARRAY[" + String.join(",", snapshots.subList(1, snapshots.size()))
                 + "]::pg_snapshot[]) WITH ORDINALITY batch(earlier, later, index),"

@@ -43,13 +43,18 @@ BEGIN
         - (SELECT coalesce(range_agg(int8range(id::text::bigint, id::text::bigint, '[]')), '{}') FROM pg_snapshot_xip(later) id);
 END $$;
 
--- One index range scan per run of ended transactions, so the records of an open transaction are never visited.
+-- Scans only the runs of ended transactions, so the records of an open transaction are never visited. A long run is
+-- read in blocks of 1,024 ids, so that its heap pages stay cached between the scans of its 16 stripes.
 -- The planner inlines this function, so the result streams. OFFSET 0 forces the nested loop.
 CREATE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
 LANGUAGE sql STABLE AS $$
     SELECT record.*
     FROM unnest(slicerelay.subtract_snapshots(later, earlier)) ids, LATERAL (
-        SELECT * FROM slicerelay.journal WHERE xid >= lower(ids)::text::xid8 AND xid < upper(ids)::text::xid8 OFFSET 0
+        SELECT generate_series(block, least(block + 16, upper(ids)) - 1), least(block + 1024, upper(ids))
+        FROM generate_series(lower(ids), upper(ids) - 1, 1024) block
+    ) scan(first_id, end_id), LATERAL (
+        SELECT * FROM slicerelay.journal
+        WHERE stripe = first_id % 16 AND xid >= first_id::text::xid8 AND xid < end_id::text::xid8 OFFSET 0
     ) record
 $$;
 
@@ -65,8 +70,9 @@ SET enable_seqscan = off SET enable_bitmapscan = off SET lock_timeout = '1ms' AS
 DECLARE
     segment_table regclass := 'slicerelay.journal_' || segment;
     oldest pg_snapshot := (SELECT snapshot FROM slicerelay.horizon ORDER BY number LIMIT 1);
-    needed_query text := format('SELECT EXISTS (SELECT FROM %1$s WHERE xid >= pg_snapshot_xmax($1))
-        OR EXISTS (SELECT FROM %1$s WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip($1))))', segment_table);
+    needed_query text := format('SELECT EXISTS (SELECT FROM %1$s WHERE stripe = ANY (%2$L) AND xid >= pg_snapshot_xmax($1))
+        OR EXISTS (SELECT FROM %1$s WHERE stripe = ANY (%2$L) AND xid = ANY (ARRAY(SELECT pg_snapshot_xip($1))))',
+        segment_table, ARRAY(SELECT generate_series(0, 15)));
     needed boolean;
 BEGIN
     IF oldest IS NULL OR pg_relation_size(segment_table) = 0 THEN

@@ -47,9 +47,10 @@ CREATE TABLE slicerelay.journal_lease (
     expires_at timestamptz NOT NULL
 );
 
-CREATE TABLE slicerelay.journal_0 (xid xid8, relation oid, old_row text, new_row text)
+-- stripe is xid % 16. With an index on xid alone, all writers would contend for the lock of its last leaf page.
+CREATE TABLE slicerelay.journal_0 (stripe bigint, xid xid8, relation oid, old_row text, new_row text)
     WITH (autovacuum_enabled = off, vacuum_truncate = off);
-CREATE INDEX ON slicerelay.journal_0 (xid);
+CREATE INDEX ON slicerelay.journal_0 (stripe, xid);
 CREATE TABLE slicerelay.journal_1 (LIKE slicerelay.journal_0 INCLUDING INDEXES)
     WITH (autovacuum_enabled = off, vacuum_truncate = off);
 CREATE TABLE slicerelay.journal_2 (LIKE slicerelay.journal_0 INCLUDING INDEXES)

@@ -12,8 +12,8 @@ DECLARE
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
         SET IntervalStyle = postgres SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
         SET search_path = pg_catalog, pg_temp$sql$;
-    insert_prefix text := format(
-        'INSERT INTO slicerelay.journal_%s VALUES (pg_catalog.pg_current_xact_id(), TG_RELID', segment);
+    insert_prefix text := 'INSERT INTO slicerelay.journal_' || segment
+        || ' VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID';
     insert_images text := insert_prefix
         || ', pg_catalog.textin(pg_catalog.record_out(OLD)), pg_catalog.textin(pg_catalog.record_out(NEW)))';
 BEGIN
