@@ -55,8 +55,21 @@ public interface Dialect extends AutoCloseable {
     /** Scans for a row that violates {@code key}. A database that validates and enforces every key returns false. */
     boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException;
 
-    /** Returns whether a transaction can drop indexes and suspend foreign keys, with no effect on readers or triggers. */
+    /** Returns whether a transaction can suspend foreign keys, with no effect on readers or triggers. */
     boolean allowsBulkMode() throws SQLException;
+
+    /** Precedes the writes of a transaction in bulk mode. */
+    default void beginBulkMode() throws SQLException {}
+
+    /** Returns whether dropping an index in a transaction has no effect on readers. */
+    default boolean canDropIndexes() {
+        return true;
+    }
+
+    /** Scans for a row that violates {@code key}, at the end of a transaction in bulk mode. */
+    default boolean hasOrphanInBulkMode(LocalCatalog.LocalForeignKey key) throws SQLException {
+        return hasUndetectedOrphan(key);
+    }
 
     /** Starts a write transaction. If {@code suspendForeignKeys}, the database need not enforce foreign keys in it. */
     void beginTransaction(boolean suspendForeignKeys) throws SQLException;

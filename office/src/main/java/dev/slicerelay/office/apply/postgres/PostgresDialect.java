@@ -8,12 +8,14 @@ import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -93,8 +95,45 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public boolean allowsBulkMode() {
+    public boolean allowsBulkMode() throws SQLException {
+        // The query needs has_parameter_privilege.
+        return session.getConnection().getMetaData().getDatabaseMajorVersion() >= 15
+                && session.hasRows(SqlText.loadResource("postgres/allows-bulk-mode"));
+    }
+
+    /** Without its foreign key trigger, an insert does not lock its parent. Table locks exclude other writers instead. */
+    @Override
+    public void beginBulkMode() throws SQLException {
+        List<String> parents = session.queryList(
+                "SELECT DISTINCT confrelid::regclass::text FROM pg_constraint WHERE contype = 'f'",
+                result -> result.getString(1));
+        try {
+            if (!parents.isEmpty()) {
+                session.executeSql("LOCK " + String.join(", ", parents) + " IN SHARE ROW EXCLUSIVE MODE");
+            }
+        } catch (SQLException e) {
+            throw new RejectedWriteException("cannot lock the referenced tables for bulk mode: " + describeError(e));
+        }
+        session.executeSql("SET LOCAL session_replication_role = replica");
+    }
+
+    @Override
+    public boolean canDropIndexes() {
         return false;
+    }
+
+    @Override
+    public boolean hasOrphanInBulkMode(LocalForeignKey key) throws SQLException {
+        session.executeSql(
+                "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
+        long orphanCount = session.queryLong("SELECT count(*) FROM "
+                + key.child().toSql() + " c WHERE "
+                + SqlText.joinEach(
+                        key.childColumns(), "", column -> "num_nulls(c." + SqlText.quoteName(column) + ") = 0 AND ")
+                + "NOT EXISTS (SELECT FROM " + key.parent().toSql() + " p WHERE " + key.formatJoin("c") + ")");
+        session.executeSql(
+                "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_nestloop = on");
+        return orphanCount > 0;
     }
 
     @Override

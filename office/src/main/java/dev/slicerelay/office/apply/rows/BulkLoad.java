@@ -47,9 +47,8 @@ public final class BulkLoad {
     BulkLoad(Dialect dialect, BoundSchema schema, long deliveryRowCount, long storedRowCount) throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
-        if (!dialect.allowsBulkMode()) {
-            throw new RejectedWriteException("a trigger was created just before the transaction");
-        }
+        requireBulkMode();
+        dialect.beginBulkMode();
         validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount;
     }
 
@@ -70,7 +69,9 @@ public final class BulkLoad {
         if (runRowCount >= MIN_RUN_ROW_COUNT || validatesAnyTable) {
             unvalidatedKeys.addAll(keys);
         }
-        if (runRowCount >= MIN_RUN_ROW_COUNT && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
+        if (dialect.canDropIndexes()
+                && runRowCount >= MIN_RUN_ROW_COUNT
+                && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
             dropIndexesIfDue(table);
         }
         return unvalidatedKeys.containsAll(keys);
@@ -93,6 +94,7 @@ public final class BulkLoad {
 
     /** Restores the indexes, and fails if a foreign key that the writes can have violated has any orphan. */
     void finishLoad() throws SQLException {
+        requireBulkMode();
         restoreIndexes();
         for (BoundTable table : schema.getTables()) {
             if (schema.getTablesWithUncheckedKeys().contains(table.getLocal().name())) {
@@ -100,9 +102,15 @@ public final class BulkLoad {
             }
         }
         for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
-            if (dialect.hasUndetectedOrphan(key)) {
+            if (dialect.hasOrphanInBulkMode(key)) {
                 throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + key.child());
             }
+        }
+    }
+
+    private void requireBulkMode() throws SQLException {
+        if (!dialect.allowsBulkMode()) {
+            throw new RejectedWriteException("a trigger was created after bulk mode had been selected");
         }
     }
 

@@ -79,6 +79,20 @@ class LargeDeliveryTest extends OfficeTestBase {
         assertThat(office.listExceptions()).containsExactly("RETAINED product|1");
     }
 
+    @Test
+    void firesLocalTriggers() throws SQLException {
+        office.executeSql("CREATE TABLE audit (id integer)");
+        office.executeSql(
+                engine == TestOffice.Engine.SQLITE
+                        ? "CREATE TRIGGER audit AFTER INSERT ON price BEGIN INSERT INTO audit VALUES (new.id); END"
+                        : "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (new.id); RETURN NULL; END';"
+                                + " CREATE TRIGGER audit AFTER INSERT ON price FOR EACH ROW EXECUTE FUNCTION audit()");
+
+        office.deliverChanges(listInserts());
+
+        assertThat(office.queryRows("SELECT id FROM audit")).hasSize(ROW_COUNT);
+    }
+
     private List<String> listIndexDefinitions() throws SQLException {
         return office.queryRows(
                 engine == TestOffice.Engine.SQLITE
