@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,9 +58,7 @@ public final class SliceQuery implements AutoCloseable {
         SliceQuery query = new SliceQuery(connection, definition);
         query.createRowIdTables();
         query.applyRules(officeId);
-        query.applySteps(definition.schema().foreignKeys().stream()
-                .map(key -> new Step(key, false, "true"))
-                .toList());
+        query.applyReferences();
         return query;
     }
 
@@ -94,7 +93,7 @@ public final class SliceQuery implements AutoCloseable {
 
     private void createRowIdTables() throws SQLException {
         // Each statement runs once, so JIT compilation would cost more than it saves.
-        StringBuilder script = new StringBuilder("SET LOCAL jit = off;");
+        StringBuilder script = new StringBuilder("SET LOCAL jit = off; SET LOCAL work_mem = '64MB';");
         for (int table = 0; table < rowCounts.length; table++) {
             script.append("CREATE TABLE " + prefix + table + " (batch_offset bigint, relation oid, row_id tid);");
         }
@@ -126,12 +125,25 @@ public final class SliceQuery implements AutoCloseable {
                     steps.add(new Step(schema.foreignKeys().get(key), false, filter));
             }
         }
-        applySteps(steps);
+        applySteps(steps, new HashMap<>());
     }
 
-    /** Computes the least fixed point of {@code steps}. */
-    private void applySteps(List<Step> steps) throws SQLException {
-        Map<Step, Long> consumedRowCounts = new HashMap<>();
+    /** Rows that were selected as children through a foreign key are not followed back along it. */
+    private void applyReferences() throws SQLException {
+        Map<Step, Long> consumedRowCounts = new LinkedHashMap<>();
+        for (int index = 0; index < schema.foreignKeys().size(); index++) {
+            ForeignKey key = schema.foreignKeys().get(index);
+            boolean selectsEveryRow = definition.rules().stream()
+                    .filter(rule -> rule.table() == key.childTable())
+                    .map(Rule::selector)
+                    .allMatch(new Rule.ChildOf(index)::equals);
+            consumedRowCounts.put(new Step(key, false, "true"), selectsEveryRow ? rowCounts[key.childTable()] : 0);
+        }
+        applySteps(List.copyOf(consumedRowCounts.keySet()), consumedRowCounts);
+    }
+
+    /** Computes the least fixed point of {@code steps}, each of which skips its first {@code consumedRowCounts} rows. */
+    private void applySteps(List<Step> steps, Map<Step, Long> consumedRowCounts) throws SQLException {
         List<List<Integer>> components = TableGraph.findComponents(
                 steps.stream().map(Step::getTargetTable).toList(),
                 table -> steps.stream()
