@@ -1,11 +1,8 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.source.Source;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -14,17 +11,13 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Reads batches of change records under one catalog state. Not thread-safe. */
 final class JournalReader {
-    private static final Logger LOG = LoggerFactory.getLogger(JournalReader.class);
 
     /** The signature, flags and extension length of binary COPY. */
     private static final int COPY_HEADER_BYTES = 19;
@@ -34,9 +27,8 @@ final class JournalReader {
 
     private final Source source;
     private final Schema schema;
-    private final CatalogState state;
     private final Path spillDirectory;
-    private final Long2ObjectOpenHashMap<RecordParser> parsers = new Long2ObjectOpenHashMap<>();
+    private final RecordDecoder decoder;
 
     @FunctionalInterface
     interface BatchConsumer {
@@ -54,14 +46,8 @@ final class JournalReader {
     JournalReader(Source source, Schema schema, CatalogState state, Path spillDirectory) {
         this.source = source;
         this.schema = schema;
-        this.state = state;
         this.spillDirectory = spillDirectory;
-        for (int table = 0; table < schema.tables().size(); table++) {
-            for (Map.Entry<Long, TableFingerprint.Leaf> leaf :
-                    state.tables().get(table).leaves().entrySet()) {
-                parsers.put(leaf.getKey().longValue(), new RecordParser(schema, table, leaf.getValue()));
-            }
-        }
+        decoder = new RecordDecoder(schema, state);
     }
 
     /**
@@ -73,7 +59,6 @@ final class JournalReader {
             throws SQLException, IOException {
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(buildQuery(horizons));
         ByteBuffer tuple = readTuple(copy, COPY_HEADER_BYTES);
-        ByteWriter scratch = new ByteWriter();
         Position start = horizons.getFirst().position();
         Queue<Batch> pending = new ArrayDeque<>();
         long pendingBytes = 0;
@@ -91,12 +76,14 @@ final class JournalReader {
                         new Batch(horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
                                 skippedTables.clone());
                 pending.add(batch);
+                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
                 // The first field, after its length, is the index of the record's batch.
                 while (tuple != null && tuple.getLong(tuple.position() + Integer.BYTES) == index) {
                     pendingBytes += tuple.remaining();
-                    addRecord(tuple, batch, scratch);
+                    pipeline.addTuple(tuple);
                     tuple = readTuple(copy, 0);
                 }
+                pipeline.finishBatch();
             }
             if (tuple != null) {
                 throw new IllegalStateException("the journal query returned records out of batch order");
@@ -143,47 +130,5 @@ final class JournalReader {
         ByteBuffer tuple = ByteBuffer.wrap(message).position(offset);
         boolean isTrailer = tuple.getShort() < 0;
         return isTrailer ? readTuple(copy, 0) : tuple;
-    }
-
-    private void addRecord(ByteBuffer tuple, Batch batch, ByteWriter scratch) throws IOException {
-        skipLength(tuple).getLong();
-        long xid = skipLength(tuple).getLong();
-        RecordParser parser =
-                parsers.get(Integer.toUnsignedLong(skipLength(tuple).getInt()));
-        if (parser == null || batch.unreadableTables().get(parser.getTable())) {
-            return;
-        }
-        int table = parser.getTable();
-        boolean readable;
-        try {
-            boolean hasOldImage = addImage(tuple, parser, -1, batch, scratch);
-            boolean hasNewImage = addImage(tuple, parser, 1, batch, scratch);
-            readable = (hasOldImage || hasNewImage)
-                    && xid >= state.tables().get(table).firstReliableXid();
-        } catch (MalformedDataException e) {
-            // A column's type can change and change back between two horizons.
-            LOG.debug(
-                    "A record of table {} does not match its columns",
-                    schema.getTable(table).getDisplayName(),
-                    e);
-            readable = false;
-        }
-        batch.unreadableTables().set(table, !readable);
-    }
-
-    private static boolean addImage(ByteBuffer tuple, RecordParser parser, int count, Batch batch, ByteWriter scratch)
-            throws IOException {
-        int length = tuple.getInt();
-        if (length < 0) {
-            return false;
-        }
-        byte[] image = parser.parseRecord(tuple.array(), tuple.arrayOffset() + tuple.position(), length, scratch);
-        tuple.position(tuple.position() + length);
-        batch.changes().addImage(parser.getTable(), image, count);
-        return true;
-    }
-
-    private static ByteBuffer skipLength(ByteBuffer tuple) {
-        return tuple.position(tuple.position() + Integer.BYTES);
     }
 }

@@ -1,10 +1,11 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.InventoryScanner;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -29,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by itself.
  */
 final class NetChange implements Closeable {
-    private static final int PARTITION_BITS = 6;
+    private static final int PARTITION_BITS = 8;
     private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-    private static final int MAX_DEPTH = 3;
+    private static final int MAX_DEPTH = 2;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
     private final Schema schema;
@@ -55,11 +56,11 @@ final class NetChange implements Closeable {
     }
 
     void addImage(int table, byte[] image, int count) throws IOException {
-        TableBytes row = new TableBytes(table, image);
         if (!partitions.isEmpty()) {
-            spillEntry(row, count);
+            spillEntry(table, image, count);
             return;
         }
+        TableBytes row = new TableBytes(table, image);
         int previousCount = counts.addTo(row, count);
         if (previousCount == 0) {
             memoryBytes += image.length + ENTRY_OVERHEAD_BYTES;
@@ -80,6 +81,8 @@ final class NetChange implements Closeable {
         }
         for (SpillFile partition : partitions) {
             try (NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1)) {
+                reduced.counts.ensureCapacity(
+                        (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
                 partition.replayEntries(reduced);
                 partition.close();
                 reduced.emitChanges(sink, skippedTables);
@@ -114,20 +117,27 @@ final class NetChange implements Closeable {
             partitions.add(new SpillFile(spillDirectory));
         }
         for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
-            spillEntry(entry.getKey(), entry.getIntValue());
+            spillEntry(entry.getKey().table, entry.getKey().bytes, entry.getIntValue());
         }
         counts.clear();
     }
 
-    private void spillEntry(TableBytes row, int count) throws IOException {
-        int partition = (extractKey(row).hash >>> (depth * PARTITION_BITS)) & (PARTITION_COUNT - 1);
-        partitions.get(partition).appendEntry(row.table, row.bytes, count);
+    private void spillEntry(int table, byte[] image, int count) throws IOException {
+        int bucket = InventoryScanner.computeBucket(
+                schema.getTable(table), wrapImage(table, image), (depth + 1) * PARTITION_BITS);
+        partitions.get(bucket % PARTITION_COUNT).appendEntry(table, image, count);
     }
 
     private TableBytes extractKey(TableBytes row) {
-        Table table = schema.getTable(row.table);
-        RowReader reader = readers.computeIfAbsent(row.table, (int _) -> new RowReader(table.columns()));
-        return new TableBytes(row.table, RowWriter.encodeKey(table, reader.wrap(row.bytes)));
+        return new TableBytes(
+                row.table, RowWriter.encodeKey(schema.getTable(row.table), wrapImage(row.table, row.bytes)));
+    }
+
+    private Row wrapImage(int table, byte[] image) {
+        return readers.computeIfAbsent(
+                        table,
+                        (int index) -> new RowReader(schema.getTable(index).columns()))
+                .wrap(image);
     }
 
     @Override

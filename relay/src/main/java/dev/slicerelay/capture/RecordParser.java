@@ -10,7 +10,7 @@ import dev.slicerelay.model.Schema;
  * excluded ones too, in an order that can differ from that of the root table. Not thread-safe.
  */
 final class RecordParser {
-    private final int table;
+
     private final CopyText copyText;
     private final int[] fieldOfColumn;
 
@@ -18,16 +18,12 @@ final class RecordParser {
     private final int[] delimiters;
 
     RecordParser(Schema schema, int table, TableFingerprint.Leaf leaf) {
-        this.table = table;
+
         copyText = CopyText.forRows(schema, table);
         fieldOfColumn = schema.getTable(table).columns().stream()
                 .mapToInt(column -> leaf.columnIds().indexOf(column.id()))
                 .toArray();
         delimiters = new int[leaf.columnIds().size() + 1];
-    }
-
-    int getTable() {
-        return table;
     }
 
     /** Returns the image, or throws {@link MalformedDataException}. {@code line} is scratch space. */

@@ -1,10 +1,10 @@
 package dev.slicerelay.capture;
 
-import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
-import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -14,10 +14,11 @@ import java.nio.file.StandardOpenOption;
 
 /** One partition of a {@link NetChange} on disk. The file disappears when it is closed or the process ends. */
 final class SpillFile implements Closeable {
-    private static final int BUFFER_BYTES = 32 << 10;
+    private static final int BLOCK_BYTES = 15 << 10;
 
     private final FileChannel channel;
-    private final DataOutputStream output;
+    private ByteWriter block = new ByteWriter();
+    private final IntArrayList blockLengths = new IntArrayList();
     private long entryCount;
 
     SpillFile(Path directory) throws IOException {
@@ -26,26 +27,40 @@ final class SpillFile implements Closeable {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        output = new DataOutputStream(new FastBufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+    }
+
+    long getEntryCount() {
+        return entryCount;
     }
 
     void appendEntry(int table, byte[] image, int count) throws IOException {
-        output.writeInt(table);
-        output.writeInt(image.length);
-        output.write(image);
-        output.writeInt(count);
+        block.writeFixedLong((long) count << Integer.SIZE | table);
+        block.writeBytes(image);
         entryCount++;
+        if (block.size() >= BLOCK_BYTES) {
+            writeBlock();
+        }
+    }
+
+    private void writeBlock() throws IOException {
+        Channels.newOutputStream(channel).write(block.getArray(), 0, block.size());
+        blockLengths.add(block.size());
+        // A buffer that one large image has grown is not retained.
+        block = block.size() > 2 * BLOCK_BYTES ? new ByteWriter() : block;
+        block.clear();
     }
 
     void replayEntries(NetChange target) throws IOException {
-        output.flush();
-        DataInputStream input = new DataInputStream(
-                new FastBufferedInputStream(Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
-        for (long index = 0; index < entryCount; index++) {
-            int table = input.readInt();
-            byte[] image = new byte[input.readInt()];
-            input.readFully(image);
-            target.addImage(table, image, input.readInt());
+        writeBlock();
+        DataInputStream input = new DataInputStream(Channels.newInputStream(channel.position(0)));
+        for (int index = 0; index < blockLengths.size(); index++) {
+            byte[] bytes = new byte[blockLengths.getInt(index)];
+            input.readFully(bytes);
+            ByteReader entries = new ByteReader(bytes);
+            while (entries.hasRemaining()) {
+                long header = entries.readFixedLong();
+                target.addImage((int) header, entries.readBytes(), (int) (header >> Integer.SIZE));
+            }
         }
     }
 

@@ -111,19 +111,19 @@ class JournalTest {
     }
 
     @Test
-void readsBatchWhoseTransactionIdsSpanSeveralBlocks() {
-try (TestFeed feed = TestFeed.start(database)) {
-feed.stopFeed();
-database.execute("DO 'BEGIN FOR id IN 2..2500 LOOP INSERT INTO item VALUES (id, 0);"
-+ " UPDATE item SET version = version + 1 WHERE item.id = 1; COMMIT; END LOOP; END'");
-feed.resumeFeed();
-feed.assertCopies();
-assertThat(feed.getRows("item")).hasSize(2500).contains("1|2499");
-}
-}
+    void readsBatchWhoseTransactionIdsSpanSeveralBlocks() {
+        try (TestFeed feed = TestFeed.start(database)) {
+            feed.stopFeed();
+            database.execute("DO 'BEGIN FOR id IN 2..2500 LOOP INSERT INTO item VALUES (id, 0);"
+                    + " UPDATE item SET version = version + 1 WHERE item.id = 1; COMMIT; END LOOP; END'");
+            feed.resumeFeed();
+            feed.assertCopies();
+            assertThat(feed.getRows("item")).hasSize(2500).contains("1|2499");
+        }
+    }
 
-@Test
-void pinsHorizonOverSlowLinkWhileFeedAppends() throws Exception {
+    @Test
+    void pinsHorizonOverSlowLinkWhileFeedAppends() throws Exception {
         AtomicBoolean stopped = new AtomicBoolean();
         int port = PostgresServer.getShared().getPort();
         try (TestFeed feed = TestFeed.start(database);

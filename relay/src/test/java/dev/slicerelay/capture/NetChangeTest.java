@@ -40,7 +40,7 @@ class NetChangeTest {
 
     /** The limits give no spill, one level of partitions and two levels. Version 0 means that the row does not exist. */
     @ParameterizedTest
-    @ValueSource(longs = {1 << 30, 50_000, 5_000})
+    @ValueSource(longs = {1 << 30, 50_000, 2_500})
     void shuffledImagesGiveFinalVersions(long memoryLimit, @TempDir Path directory) throws IOException {
         Random random = new Random(memoryLimit);
         RecordingSink sink = new RecordingSink();

@@ -66,7 +66,7 @@ final class Trial {
     ObjectNode runMeasurements(int initialRate, OptionalInt peerRate) throws Exception {
         drainDeliveries();
         try (PeakLoad _ = startLoad(peerRate.orElse(initialRate / 2))) {
-Thread.sleep(duration);
+            Thread.sleep(duration);
         }
         drainDeliveries();
         if (peerRate.isPresent()) {

@@ -1,0 +1,81 @@
+package dev.slicerelay.capture;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded on other threads while the caller reads
+ * further, so a batch of less than one block involves no other thread. Not thread-safe.
+ */
+final class DecodingPipeline {
+    private static final int BLOCK_BYTES = 256 << 10;
+    private static final int MAX_PENDING_BYTES = 8 * BLOCK_BYTES;
+
+    private final RecordDecoder decoder;
+    private final Batch batch;
+    private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
+    private List<ByteBuffer> tuples = new ArrayList<>();
+    private long tupleBytes;
+    private long pendingBytes;
+
+    private record PendingBlock(CompletableFuture<List<RecordDecoder.ChangeRecord>> records, long byteCount) {}
+
+    DecodingPipeline(RecordDecoder decoder, Batch batch) {
+        this.decoder = decoder;
+        this.batch = batch;
+    }
+
+    void addTuple(ByteBuffer tuple) throws IOException {
+        tuples.add(tuple);
+        tupleBytes += tuple.remaining();
+        if (tupleBytes >= BLOCK_BYTES) {
+            submitBlock();
+            drainBlocks(MAX_PENDING_BYTES);
+        }
+    }
+
+    void finishBatch() throws IOException {
+        drainBlocks(0);
+        addRecords(decoder.decodeTuples(tuples, batch.unreadableTables()));
+    }
+
+    private void submitBlock() {
+        List<ByteBuffer> block = tuples;
+        RecordDecoder blockDecoder = decoder.copyDecoder();
+        BitSet skippedTables = (BitSet) batch.unreadableTables().clone();
+        pendingBlocks.add(new PendingBlock(
+                CompletableFuture.supplyAsync(
+                        () -> blockDecoder.decodeTuples(block, skippedTables), Thread::startVirtualThread),
+                tupleBytes));
+        pendingBytes += tupleBytes;
+        tuples = new ArrayList<>();
+        tupleBytes = 0;
+    }
+
+    private void drainBlocks(long remainingBytes) throws IOException {
+        while (pendingBytes > remainingBytes) {
+            PendingBlock block = pendingBlocks.remove();
+            pendingBytes -= block.byteCount();
+            addRecords(block.records().join());
+        }
+    }
+
+    private void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
+        for (RecordDecoder.ChangeRecord record : records) {
+            if (record.oldImage() != null) {
+                batch.changes().addImage(record.table(), record.oldImage(), -1);
+            }
+            if (record.newImage() != null) {
+                batch.changes().addImage(record.table(), record.newImage(), 1);
+            } else if (record.oldImage() == null) {
+                batch.unreadableTables().set(record.table());
+            }
+        }
+    }
+}
