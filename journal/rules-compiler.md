@@ -18,6 +18,7 @@ difference among those that the compiler accepts. Tests and review found these f
 | Fault | Fix |
 |---|---|
 | `varchar = char(n)` ignores trailing spaces on both sides, whereas a foreign key casts to the parent's type. `plan` and `verify` gave a child to both `'a'` and `'a '`. | Cast as the key does. |
+| Tokens named an office by its key cast to text, and relays by the key's output form. A `char(4)` id differs in padding, so that office got an empty slice. | Relays trim it. Id types whose two forms can differ otherwise are refused. |
 | A `PERIOD` foreign key (PostgreSQL 18) was read as an equality. | Refused. |
 | A hash index became a B-tree at offices, which refuses long values. | Not replicated. |
 | An exclusion was bound to one attribute number. Reusing the name and renaming again, replacing the table, or restoring a dump after a rename could each send the column. | Bindings hold every column that has had the name, are translated by current names after a restore, and pause delivery when in doubt. |

@@ -9,6 +9,7 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.store.SetStore;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
@@ -72,7 +73,9 @@ final class OfficeDirectory {
     /** Records the insertion or deletion of a row of the offices table. */
     void toggleOffice(byte[] image) {
         int column = table.keyColumns().getFirst();
-        String id = PostgresText.formatValue(table.columns().get(column), reader.wrap(image), column);
+        String text = PostgresText.formatValue(table.columns().get(column), reader.wrap(image), column);
+        // An office id is the key cast to text, which removes the padding of a character(n).
+        String id = table.columns().get(column).kind() == ValueKind.PADDED_TEXT ? text.replaceFirst(" +\\z", "") : text;
         byte[] key = requireNonNull(encoder.encodeParent(reader));
         int slot = slotsByKey.computeIfAbsent(HexFormat.of().formatHex(key), _ -> allocateSlot(key));
         if (slotsById.remove(id) == null) {

@@ -90,7 +90,28 @@ final class SchemaBuilder {
                     "has the key " + offices.getColumnNames(key)
                             + ", but an office id is one column; name a table with a single integer, text or uuid key column");
         }
-        return offices.getColumn(key.getFirst());
+        SourceColumn column = offices.getColumn(key.getFirst());
+        if (!isOfficeIdType(column)) {
+            throw origin.createError(
+                    offices,
+                    "has the key column " + column.name() + " of type "
+                            + column.type().name()
+                            + ", which cannot be an office id; change it to an integer type, numeric(p, 0), text or uuid");
+        }
+        return column;
+    }
+
+    /** Returns whether a relay can derive the value's cast to text, which identifies the office, from its image. */
+    private static boolean isOfficeIdType(SourceColumn column) {
+        SourceType type = column.type();
+        return switch (column.replicated().kind()) {
+            case INTEGER, DECIMAL -> true;
+            case NUMERIC -> column.replicated().sqlType().endsWith(",0)");
+            default ->
+                type.isString()
+                        || type.name().equals("uuid")
+                        || !type.enumLabels().isEmpty();
+        };
     }
 
     /** Removes the padding of a character(n) that references text, because SQLite would find no parent for it. */

@@ -179,6 +179,7 @@ final class RulesCompilerTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ALTER TABLE account DROP closed_on | has no column "closed_on"
+            ALTER TABLE branch ALTER id TYPE numeric | cannot be an office id
             DROP TABLE invoice | update the rules file and run "slicerelay init"
             ALTER TABLE invoice DROP CONSTRAINT invoice_account_id_fkey | there is no foreign key from table invoice to table account
             DROP TABLE invoice; CREATE VIEW invoice AS SELECT 1 | table invoice is a view

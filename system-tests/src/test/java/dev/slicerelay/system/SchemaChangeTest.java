@@ -62,6 +62,7 @@ final class SchemaChangeTest {
                 ALTER TABLE account RENAME branch_id TO office_id; ALTER TABLE account RENAME TO customer;
                 CREATE SCHEMA sales; ALTER TABLE customer SET SCHEMA sales
                 """,
+                "ALTER TABLE branch ALTER id TYPE char(4); ALTER TABLE sales.customer ALTER office_id TYPE varchar(8)",
                 "DROP TABLE region CASCADE",
                 "ALTER TABLE price DROP CONSTRAINT price_product_id_fkey; UPDATE price SET product_id = -1 WHERE id = 1");
         fixture.catchUpDarkOffices();
