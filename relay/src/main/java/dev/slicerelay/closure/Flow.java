@@ -143,7 +143,7 @@ sealed interface Flow {
         void invalidateParent(int value, int oldSet, int newSet) {
             int parent = edge.domain.getOwner(value);
             if (parent != NOT_FOUND && Math.max(oldSet, newSet) > EMPTY) {
-                target.invalidateRow(parent, target.needsRetraction(Math.max(oldSet, EMPTY), Math.max(newSet, EMPTY)));
+                target.handleChildChange(parent, Math.max(oldSet, EMPTY), Math.max(newSet, EMPTY), mask != null);
             }
         }
 

@@ -1,5 +1,6 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
@@ -7,6 +8,7 @@ import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SetUnion;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,6 +18,9 @@ import java.util.function.Supplier;
  * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
  */
 final class Layer implements AutoCloseable {
+
+    /** Each gain may create a set, so a large batch evaluates its rows instead. */
+    private static final int MAX_GAIN_COUNT = 4096;
 
     final TableGraph table;
 
@@ -38,6 +43,9 @@ final class Layer implements AutoCloseable {
     private final RowSet invalidRows = new RowSet();
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();
+
+    /** Rows, each with a set of one office that a new reference adds. That is far cheaper than a union of all inputs. */
+    private final LongArrayList gains = new LongArrayList();
 
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
     private SpillArray savedSets;
@@ -75,6 +83,16 @@ final class Layer implements AutoCloseable {
         return setsByRow.getInt(row);
     }
 
+    /** States that a child of the row has changed its set. {@code isMasked} if a rule's filter may ignore the child. */
+    void handleChildChange(int row, int oldSet, int newSet, boolean isMasked) {
+        boolean addsOneOffice = !isMasked && oldSet == OfficeSets.EMPTY && SetStore.isSingleton(newSet);
+        if (addsOneOffice && !isCyclic() && gains.size() < MAX_GAIN_COUNT) {
+            gains.add(((long) row << 32) | newSet);
+        } else {
+            invalidateRow(row, !retractedRows.contains(row) && needsRetraction(oldSet, newSet));
+        }
+    }
+
     /** Returns the {@code mayLose} argument of {@link #invalidateRow} for an input that changes between two sets. */
     boolean needsRetraction(int oldSet, int newSet) {
         return isCyclic() && sets.hasLostMembers(oldSet, newSet);
@@ -99,6 +117,7 @@ final class Layer implements AutoCloseable {
 
     /** Evaluates the invalid rows, and returns whether there were any. */
     boolean evaluateRows(GroupEvaluator evaluator) {
+        applyGains();
         boolean hasWork = !invalidRows.isUnused();
         if (hasWork && isCyclic()) {
             invalidRows.drain(row -> evaluateCyclicRow(row, true));
@@ -106,6 +125,25 @@ final class Layer implements AutoCloseable {
             evaluator.evaluateRows(this, invalidRows);
         }
         return hasWork;
+    }
+
+    /** Applies the gains of the rows whose inputs have not changed in any other way. */
+    private void applyGains() {
+        for (int index = 0; index < gains.size(); index++) {
+            int row = (int) (gains.getLong(index) >>> 32);
+            if (invalidRows.contains(row) || table.index.getAddress(row) == RowImages.ABSENT) {
+                continue;
+            }
+            int oldSet = getSet(row);
+            storage.getUnion().addSet(oldSet);
+            storage.getUnion().addSet((int) gains.getLong(index));
+            int newSet = storage.getUnion().finishUnion(oldSet);
+            if (newSet != oldSet) {
+                changeSet(row, oldSet, newSet);
+                propagateChange(externalOutputs, row, oldSet, newSet);
+            }
+        }
+        gains.clear();
     }
 
     /** Ends a chain of rows at their sets. */

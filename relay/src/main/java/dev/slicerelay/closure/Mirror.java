@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread calls the writer methods, which have the meaning of those of {@code ChangeSink}. The caller excludes the
  * readers of {@link Slices} from the first write of a batch until {@link #commitBatch} returns, for an empty batch too.
- * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. After a writer method has thrown, the mirror
+ * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. The mirror may keep the arrays
+ * that it is given until the commit. After a writer method has thrown, the mirror
  * refuses everything but {@link #close}.
  */
 public final class Mirror implements Slices, AutoCloseable {

@@ -37,8 +37,13 @@ final class RowSet {
         return (word & (1L << row)) == 0;
     }
 
+    boolean contains(int row) {
+        long[] page = findPage(row);
+        return page != null && (page[getWordIndex(row)] & (1L << row)) != 0;
+    }
+
     void remove(int row) {
-        long[] page = row >> PAGE_SHIFT < pages.length ? pages[row >> PAGE_SHIFT] : null;
+        long[] page = findPage(row);
         if (page != null) {
             page[getWordIndex(row)] &= ~(1L << row);
         }
@@ -92,6 +97,10 @@ final class RowSet {
             rank += Long.bitCount(page[index]);
         }
         return rank;
+    }
+
+    private long @Nullable [] findPage(int row) {
+        return row >> PAGE_SHIFT < pages.length ? pages[row >> PAGE_SHIFT] : null;
     }
 
     private int[] getSortedPages() {

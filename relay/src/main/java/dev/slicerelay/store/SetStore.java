@@ -36,6 +36,10 @@ public final class SetStore implements OfficeSets {
         return FIRST_SINGLETON + slot;
     }
 
+    public static boolean isSingleton(int set) {
+        return set >= FIRST_SINGLETON && set < FIRST_STORED_SET;
+    }
+
     /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
     public void setSlotLimit(int slotLimit) {
         wordCount.set(Math.ceilDiv(slotLimit, Long.SIZE));

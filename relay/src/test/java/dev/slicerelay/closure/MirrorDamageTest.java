@@ -125,6 +125,20 @@ class MirrorDamageTest {
     }
 
     @Test
+    void failedImageWriteStopsTheWriterAndKeepsTheCheckpoint() throws IOException {
+        Map<RowKey, byte[]> savedRows = database.copyRows();
+        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+            Files.createDirectory(directory.resolve("images-2"));
+            assertThatThrownBy(() -> runTransaction(mirror)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> mirror.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> mirror.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);
+        }
+        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+            new MirrorChecker(mirror, savedRows).checkCommit(commitNext(mirror), savedRows);
+        }
+    }
+
+    @Test
     void cancelledCheckpointLeavesAValidOne() {
         try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
             runTransaction(mirror);

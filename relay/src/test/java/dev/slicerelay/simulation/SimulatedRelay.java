@@ -1,7 +1,5 @@
 package dev.slicerelay.simulation;
 
-import java.util.concurrent.CompletionException;
-
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
@@ -18,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 
 /** The production {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
