@@ -3,6 +3,7 @@ package dev.slicerelay.relay;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -98,10 +100,12 @@ final class LocalOperations implements RelayOperations {
     @Override
     public Verification verifyOffice(String officeId, boolean repair) {
         try {
-            DifferenceReport relayReport = SourceVerifier.compareSlice(source, requireContents(), officeId);
+            Replica.Contents verified = requireContents();
+            // Only a repair depends on the relay's result. Otherwise the two comparisons run concurrently.
+            CompletableFuture<AuditResult> startedAudit = repair ? null : hub.auditOffice(officeId, false);
+            DifferenceReport relayReport = SourceVerifier.compareSlice(source, verified, officeId);
             boolean relayDiffers = relayReport.getDifferenceCount() > 0;
-            AuditResult audit =
-                    hub.auditOffice(officeId, repair && !relayDiffers).join();
+            AuditResult audit = (startedAudit == null ? hub.auditOffice(officeId, !relayDiffers) : startedAudit).join();
             if (relayDiffers) {
                 // A store that is known to be wrong must not serve any office, whether or not a repair was requested.
                 LOG.error(

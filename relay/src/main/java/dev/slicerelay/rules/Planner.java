@@ -1,5 +1,7 @@
 package dev.slicerelay.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
@@ -14,23 +16,25 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a {@link Plan} in one snapshot of the source, in a transaction that it rolls back. */
+/** Computes a {@link Plan}. Offices are counted concurrently, each in one snapshot and in a transaction that is rolled back. */
 public final class Planner {
     private static final int SAMPLE_SIZE = 3;
 
-    private final Connection connection;
+    private final Source source;
     private final Definition proposed;
     private final @Nullable Definition installed;
     private final List<Table> proposedTables;
     private final List<Table> installedTables;
     private final List<Table> removedTables;
 
-    private Planner(Connection connection, Definition proposed, @Nullable Definition installed) {
-        this.connection = connection;
+    private Planner(Source source, Definition proposed, @Nullable Definition installed) {
+        this.source = source;
         this.proposed = proposed;
         this.installed = installed;
         proposedTables = proposed.getOfficeSchema().tables();
@@ -46,16 +50,13 @@ public final class Planner {
             Source source, Definition proposed, @Nullable Definition installed, List<String> officeIds)
             throws SQLException {
         try (Connection connection = source.openConnection()) {
-            connection.setNetworkTimeout(Runnable::run, 0);
-            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-            connection.setAutoCommit(false);
-            Plan plan = new Planner(connection, proposed, installed).planOffices(officeIds);
-            connection.rollback();
-            return plan;
+            return new Planner(source, proposed, installed).planOffices(connection, officeIds);
+        } catch (CompletionException e) {
+            throw (SQLException) requireNonNull(e.getCause());
         }
     }
 
-    private Plan planOffices(List<String> requestedIds) throws SQLException {
+    private Plan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
         Table offices = proposed.schema().getTable(proposed.officesTable());
         String idColumn = "office."
                 + Name.quoteIdentifier(
@@ -64,14 +65,16 @@ public final class Planner {
                 connection,
                 "SELECT " + idColumn + "::text FROM " + SliceQuery.quoteTable(offices) + " office ORDER BY " + idColumn,
                 row -> row.getString(1));
-        List<OfficePlan> officePlans = new ArrayList<>();
-        for (String officeId : requestedIds.isEmpty() ? sampleOffices(allIds) : requestedIds) {
+        for (String officeId : requestedIds) {
             if (!allIds.contains(officeId)) {
                 throw new ConfigurationException(
                         "office " + officeId + " does not exist in table " + offices.getDisplayName());
             }
-            officePlans.add(new OfficePlan(officeId, countRows(officeId)));
         }
+        List<OfficePlan> officePlans = (requestedIds.isEmpty() ? sampleOffices(allIds) : requestedIds)
+                .stream()
+                        .gather(Gatherers.mapConcurrent(SAMPLE_SIZE, this::planOffice))
+                        .toList();
         Catalog catalog = CatalogReader.readCatalog(connection);
         return new Plan(
                 offices.getDisplayName(),
@@ -92,7 +95,20 @@ public final class Planner {
                         .toList();
     }
 
-    private List<RowCounts> countRows(String officeId) throws SQLException {
+    private OfficePlan planOffice(String officeId) {
+        try (Connection connection = source.openConnection()) {
+            connection.setNetworkTimeout(Runnable::run, 0);
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setAutoCommit(false);
+            OfficePlan plan = new OfficePlan(officeId, countRows(connection, officeId));
+            connection.rollback();
+            return plan;
+        } catch (SQLException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    private List<RowCounts> countRows(Connection connection, String officeId) throws SQLException {
         try (SliceQuery after = SliceQuery.evaluate(connection, proposed, officeId);
                 SliceQuery before = installed == null ? null : SliceQuery.evaluate(connection, installed, officeId)) {
             List<RowCounts> counts = new ArrayList<>();
