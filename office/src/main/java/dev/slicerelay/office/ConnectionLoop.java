@@ -93,8 +93,13 @@ final class ConnectionLoop {
             if (e.getReason() == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
                 throw e;
             }
-            logFailure(
-                    "Relay " + relay + " rejected the session (" + e.getReason() + "), will retry: " + e.getMessage());
+            if (e.getReason() == Message.Rejection.Reason.UNAVAILABLE && failureCount == 0) {
+                // This is routine: a shutdown, or a change of the rules or the schema.
+                LOG.info("Relay {} ended the session, will reconnect: {}", relay, e.getMessage());
+            } else {
+                logFailure("Relay " + relay + " rejected the session (" + e.getReason() + "), will retry: "
+                        + e.getMessage());
+            }
             if (isStable(startMillis)) {
                 failureCount = 0;
             }

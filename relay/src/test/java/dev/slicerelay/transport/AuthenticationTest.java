@@ -74,15 +74,15 @@ class AuthenticationTest {
     }
 
     @Test
-void readyRelayEndsSessionsWhenItCannotReadRevocations() throws Exception {
-    FrameSocket session = relay.openSession(token);
-    relay.database.execute("ALTER TABLE slicerelay.security RENAME TO unreadable");
-    Message.Rejection rejection = (Message.Rejection) session.readMessage(3 * TIMEOUT_MILLIS);
-    assertThat(rejection.reason()).isEqualTo(Reason.UNAVAILABLE);
-}
+    void readyRelayEndsSessionsWhenItCannotReadRevocations() throws Exception {
+        FrameSocket session = relay.openSession(token);
+        relay.database.execute("ALTER TABLE slicerelay.security RENAME TO unreadable");
+        Message.Rejection rejection = (Message.Rejection) session.readMessage(3 * TIMEOUT_MILLIS);
+        assertThat(rejection.reason()).isEqualTo(Reason.UNAVAILABLE);
+    }
 
-@Test
-void oldSecretStaysValidUntilOfficeConfirmsNewOne() throws Exception {
+    @Test
+    void oldSecretStaysValidUntilOfficeConfirmsNewOne() throws Exception {
         FrameSocket interrupted = relay.openSession(token);
         assertThat(relay.tokens.rotateOfficeTokens("1")).isOne();
         Token replacement = readReplacement(interrupted);
