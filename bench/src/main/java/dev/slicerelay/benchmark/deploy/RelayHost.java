@@ -1,5 +1,6 @@
 package dev.slicerelay.benchmark.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.benchmark.measure.UsageMonitor;
@@ -9,6 +10,7 @@ import dev.slicerelay.testkit.Ports;
 import dev.slicerelay.testkit.RelayProcess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,10 +57,26 @@ public final class RelayHost {
         Polling.waitUntil("relay " + address + " is ready", Product.TIMEOUT, this::isReady);
     }
 
+    /** Returns the number of offices connected to this relay. */
+    public int countOffices() {
+        try (InputStream metrics = openPage("/metrics")) {
+            return new String(metrics.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.matches("slicerelay_relay_sessions[ {].*"))
+                    .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private InputStream openPage(String path) throws IOException {
+        return URI.create("http://" + httpAddress + path).toURL().openStream();
+    }
+
     private boolean isReady() {
         product.requireLiveNodes();
-        try (InputStream _ =
-                URI.create("http://" + httpAddress + "/readyz").toURL().openStream()) {
+        try (InputStream _ = openPage("/readyz")) {
             return true;
         } catch (IOException e) {
             return false;

@@ -7,7 +7,9 @@ import dev.slicerelay.benchmark.measure.LagPlot;
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.TcpProxy;
+import java.time.Duration;
 import java.util.List;
 
 /** One relay fails at peak load, and returns. */
@@ -16,13 +18,14 @@ final class FailoverScenarios {
 
     static Scenario.Evaluation runKill(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
-        return runFault(workload, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
+        return runFault(workload, relay, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
     }
 
     static Scenario.Evaluation runPause(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getLast();
         return runFault(
                 workload,
+                relay,
                 "relay-pause",
                 () -> relay.getProcess().pause(),
                 () -> relay.getProcess().resume());
@@ -34,6 +37,7 @@ final class FailoverScenarios {
         workload.drainDeliveries();
         Scenario.Evaluation evaluation = runFault(
                 workload,
+                relay,
                 "relay-cut",
                 () -> proxies.forEach(TcpProxy::blackhole),
                 () -> proxies.forEach(TcpProxy::heal));
@@ -45,6 +49,7 @@ final class FailoverScenarios {
     /** Kills a relay one second after the move's commit, with the default {@code --seconds}. */
     static Scenario.Evaluation runKillDuringMove(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
+        awaitOffices(workload, relay);
         Scenario.Evaluation evaluation = ReassignmentScenario.runMove(
                 workload, workload.getDataset().getMoves().getLast(), "relay-kill-in-move", () -> {
                     workload.sleepForFraction(1 / 30.0);
@@ -54,9 +59,22 @@ final class FailoverScenarios {
         return evaluation;
     }
 
+    /** After an earlier fault, offices return gradually. Waits for half of the relay's share, and returns its count. */
+    private static int awaitOffices(Workload workload, RelayHost relay) {
+        int minimumCount = Math.ceilDiv(
+                workload.getDataset().getOffices().size(),
+                2 * workload.getDeployment().getRelays().size());
+        Polling.waitUntil(
+                "the relay has " + minimumCount + " offices",
+                Duration.ofMinutes(5),
+                () -> relay.countOffices() >= minimumCount);
+        return relay.countOffices();
+    }
+
     /** The recovery time ends when every office has applied a transaction that committed after the fault. */
-    private static Scenario.Evaluation runFault(Workload workload, String name, Figures.Step fault, Figures.Step repair)
-            throws Exception {
+    private static Scenario.Evaluation runFault(
+            Workload workload, RelayHost relay, String name, Figures.Step fault, Figures.Step repair) throws Exception {
+        int officeCount = awaitOffices(workload, relay);
         try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
             Interval before = workload.sleepForFraction(1 / 6.0);
             long faultMicros = before.endMicros();
@@ -77,6 +95,7 @@ final class FailoverScenarios {
                 long recoveryMicros =
                         observations.findPropagation(probe, probe.offices()).endMicros();
                 return LoadScenarios.describeLoad(observations, new Interval(faultMicros, plotted.endMicros()))
+                        .put("relayOfficeCount", officeCount)
                         .put("faultSeconds", Figures.toSeconds(repairMicros - faultMicros))
                         .put("recoverySeconds", Figures.toSeconds(recoveryMicros - faultMicros));
             };

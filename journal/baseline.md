@@ -1,0 +1,35 @@
+# Baseline
+
+Commit `19bce54`, tagged `baseline`, is the first whose own harness completes `single-host` and verifies. Later speed is measured against it.
+
+Command: `tools/benchmark single-host --moves 1`. Machine: a virtual machine with 32 AMD EPYC cores, 126 GiB and one disk that the source, three relays and 300 offices share; PostgreSQL 15.14, Java 25. **This is one run**, so there is no range. 57 offices of 273,000 to 984,000 rows were compared with SQL, and all were exact.
+
+| Figure | Value |
+|---|---|
+| Reassignment time | **82.9 s** |
+| Office floor | 27.9 s, so the ratio is 3.0 |
+| Row writes, chunk bytes | 129 million, 2.3 GB; 207,000 to 255,000 new products per gainer |
+| Commit to horizon | 0.03 s |
+| Gainers: first message (min, median, max) | 0.9, 20.9, 53.0 s |
+| Gainers: first message to commit | 8.8, 24.0, 62.0 s |
+| Losers: durable | 4.1, 9.1, 77.2 s |
+| Load during the move | 9,501 of 12,000 changes/s |
+| Uninvolved offices during the move | p99 38.6 s; worst office's p99 51.4 s |
+| Lag at peak (12,045 changes/s achieved) | p50 101 ms, p99 516 ms; worst office's p99 2.3 s |
+| At peak | 2,624 deliveries/s; 8.5 office row writes per change; offices 9.2 cores, each relay 0.6, source 2.3 |
+| Office writes (`write_bytes` in `/proc`) | 543 MiB/s at peak, 563 MiB/s during the move |
+| Highest resident size | office 86 MiB; relay 6.6 GiB at peak and 21 GiB after the move |
+| Set-up | generate 27 s, `init` 2.4 s, three relay builds at once 21 s, first load of all offices 68 s |
+
+## What the run shows
+
+- **Offices change relays under stress.** The logs have 792 moves away from a relay that reported itself not ready, and 257 moves back. The median gainer's delivery began 21 s after the commit, although the first began after 0.9 s.
+- **Small deliveries write a great deal.** At peak, a delivery of about 39 rows dirties about 210 KiB. The write rate is the same at peak and during the move, which suggests that the disk is the limit in both. The disk's own rate was not measured.
+- **The floor is high on this machine.** It kept 25 cores busy, which is 3 core-seconds per office.
+
+## Other attempts
+
+| Commit | Difference | Result |
+|---|---|---|
+| `3acf283` | 48 load clients instead of 200; the harness was patched because that commit has no readiness endpoint | Verified. 48.8 s, floor 30.0 s, peak p99 5.9 s. The source's commits were so slow that the clients achieved only 8,590 changes/s at peak and 3,206 during the move, so this is an easier workload and not a result. |
+| `19bce54` | three moves | Did not finish within the machine's 15-minute limit. |
