@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.SortedMap;
@@ -21,7 +22,8 @@ import org.postgresql.jdbc.PgResultSet;
  * {@code table column=value ...}, with the columns sorted by name.
  *
  * <p>A PostgreSQL value is first converted to the storage class and form that the manual gives for SQLite, so a wrong
- * storage class is a difference too. Trailing zeros of a decimal fraction are ignored, as numeric equality does.
+ * storage class is a difference too. Trailing zeros of a decimal fraction and the padding of character(n) are ignored,
+ * as in PostgreSQL's equality.
  */
 public final class CanonicalRowFormatter {
     private static final int MAX_DOUBLE_PRECISION = 15;
@@ -30,6 +32,7 @@ public final class CanonicalRowFormatter {
 
     private final String tableName;
     private final int firstColumnIndex;
+    private final Map<Integer, Boolean> ignoresPaddingByColumn = new HashMap<>();
     private final SortedMap<String, Integer> columnIndexes = new TreeMap<>();
 
     /** Creates a formatter of the result columns from {@code firstColumnIndex} (1-based) on. */
@@ -60,10 +63,32 @@ public final class CanonicalRowFormatter {
         for (Map.Entry<String, Integer> column : columnIndexes.entrySet()) {
             Object value = result instanceof PgResultSet postgresResult
                     ? convertValue(postgresResult, column.getValue())
-                    : result.getObject(column.getValue());
+                    : readSqliteValue(result, column.getValue(), column.getKey());
             row.append(' ').append(column.getKey()).append('=').append(formatValue(value));
         }
         return row.toString();
+    }
+
+    private @Nullable Object readSqliteValue(ResultSet result, int index, String columnName) throws SQLException {
+        Object value = result.getObject(index);
+        if (!(value instanceof String text) || !text.endsWith(" ")) {
+            return value;
+        }
+        Boolean ignoresPadding = ignoresPaddingByColumn.get(index);
+        if (ignoresPadding == null) {
+            // A character(n) column has the collation RTRIM, which only a comparison reveals.
+            String column = Queries.quoteIdentifier(columnName);
+            String query = "SELECT 1 FROM " + Queries.quoteIdentifier(tableName) + " WHERE " + column + " = " + column
+                    + " || ' ' LIMIT 1";
+            ignoresPadding = !Queries.queryStrings(result.getStatement().getConnection(), query)
+                    .isEmpty();
+            ignoresPaddingByColumn.put(index, ignoresPadding);
+        }
+        return ignoresPadding ? removePadding(text) : text;
+    }
+
+    private static String removePadding(String text) {
+        return text.endsWith(" ") ? text.replaceFirst(" +\\z", "") : text;
     }
 
     private static @Nullable Object convertValue(PgResultSet result, int index) throws SQLException {
@@ -79,6 +104,7 @@ public final class CanonicalRowFormatter {
                 int precision = result.getMetaData().getPrecision(index);
                 yield precision > 0 && precision <= MAX_DOUBLE_PRECISION ? new BigDecimal(text) : text;
             }
+            case Oid.BPCHAR -> removePadding(text);
             case Oid.BYTEA -> result.getBytes(index);
             case Oid.TIMESTAMP, Oid.TIMESTAMPTZ -> {
                 Matcher parts = ISO_TIMESTAMP.matcher(text);
@@ -96,6 +122,9 @@ public final class CanonicalRowFormatter {
             case null -> "NULL";
             case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
             case BigDecimal decimal -> decimal.stripTrailingZeros().toPlainString();
+            // The smallest reals have several shortest forms, such as 1e-45 and 1.4e-45.
+            case Double number
+            when number.floatValue() != 0 && Math.abs(number) < 1e-42 -> Float.toString(number.floatValue());
             case Double number when Double.isFinite(number) -> formatValue(BigDecimal.valueOf(number));
             case String text
             when text.endsWith("0") && PADDED_DECIMAL.matcher(text).matches() ->

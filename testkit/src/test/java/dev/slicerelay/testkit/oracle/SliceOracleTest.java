@@ -69,6 +69,21 @@ class SliceOracleTest {
     }
 
     @Test
+    void ignoresOnlyDifferencesThatPostgresIgnores() {
+        source.execute(
+                "ALTER TABLE invoice ADD padded char(4) DEFAULT 'a', ADD trimmed char(4) DEFAULT 'b', ADD note text DEFAULT 'c ', ADD tiny real DEFAULT 1e-45");
+        office.execute("""
+                ALTER TABLE invoice ADD padded COLLATE RTRIM DEFAULT 'a   ';
+                ALTER TABLE invoice ADD trimmed DEFAULT 'b';
+                ALTER TABLE invoice ADD note DEFAULT 'c ';
+                ALTER TABLE invoice ADD tiny DEFAULT 1.4e-45""");
+        assertThat(oracle.compareOffice("1", office).differences()).isEmpty();
+
+        office.execute("UPDATE invoice SET note = 'c'");
+        assertThat(oracle.compareOffice("1", office).differences()).hasSize(2);
+    }
+
+    @Test
     void expectsEmptySliceForUnknownOffice() {
         assertThat(oracle.compareOffice("9", office).expectedRowCount()).isZero();
     }
