@@ -149,7 +149,8 @@ final class DeliveryLoop {
         if (reconciliationRequired) {
             setWork(new Work.Comparing(createReconciliation()));
         } else if (now - nextPollNanos >= 0) {
-            RecentChanges changes = ledger.findRecentChanges(cursor.horizon(), slot);
+            RecentChanges changes =
+                    ledger.findRecentChanges(cursor.horizon(), slot, connectionHorizon, options.inlineEntryCount());
             if (changes != null && changes.isMergeable()) {
                 phase = Phase.LIVE;
                 auditor.startIfDue(cursor.horizon(), slot);

@@ -147,10 +147,13 @@ public final class Ledger {
         }
     }
 
-    /** Returns the batches after {@code horizon}, or null if they are not all in memory. Never blocks. */
-    public @Nullable RecentChanges findRecentChanges(long horizon, int slot) {
+    /**
+     * Returns the batches after {@code horizon}, or null if they are not all in memory. Never blocks. The range ends at the
+     * head, or at a batch from {@code minEndHorizon} on that has more than {@code largeEntryCount} entries for the office.
+     */
+    public @Nullable RecentChanges findRecentChanges(long horizon, int slot, long minEndHorizon, int largeEntryCount) {
         BatchWindow.Pin pin = window.pinHorizon(horizon);
-        return pin == null ? null : new RecentChanges(pin, slot);
+        return pin == null ? null : new RecentChanges(pin, slot, minEndHorizon, largeEntryCount);
     }
 
     /** Opens the slice of the office that has {@code slot} at a recent horizon, or returns null. Never blocks. */

@@ -20,11 +20,14 @@ public final class RecentChanges implements AutoCloseable {
     private long entryCount;
     private boolean officeToggled;
 
-    RecentChanges(BatchWindow.Pin pin, int slot) {
+    RecentChanges(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
         this.pin = pin;
         this.slot = slot;
         Batch last = pin.getBatch();
-        for (Batch batch = last.getNext(); batch != null; batch = batch.getNext()) {
+        long endHorizon = findEndHorizon(minEndHorizon, largeEntryCount);
+        for (Batch batch = last.getNext();
+                batch != null && batch.getPosition().horizon() <= endHorizon;
+                batch = batch.getNext()) {
             int count = batch.estimateEntryCount(slot);
             if (count > largestEntryCount) {
                 largestEntryCount = count;
@@ -38,6 +41,22 @@ public final class RecentChanges implements AutoCloseable {
             last = batch;
         }
         end = last.getPosition();
+    }
+
+    /**
+     * Ends the range with its last large batch, if any. Offices plan at different times, and merging each one's later batches
+     * would give them different versions of the same rows, and therefore different chunks.
+     */
+    private long findEndHorizon(long minEndHorizon, int largeEntryCount) {
+        long endHorizon = Long.MAX_VALUE;
+        for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
+            if (batch.getChanges().size() > largeEntryCount
+                    && batch.getPosition().horizon() >= minEndHorizon
+                    && batch.estimateEntryCount(slot) > largeEntryCount) {
+                endHorizon = batch.getPosition().horizon();
+            }
+        }
+        return endHorizon;
     }
 
     public Position getEnd() {
