@@ -3,6 +3,7 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -16,7 +17,8 @@ public final class Plan implements AutoCloseable {
     private final SpillBuffer storage;
     private final Runnable releaseImages;
 
-    record StoredGroup(int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data) {}
+    record StoredGroup(
+            int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data, BitSet padding) {}
 
     Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, Runnable releaseImages) {
         this.target = target;
@@ -45,6 +47,11 @@ public final class Plan implements AutoCloseable {
             count += group.rowCount();
         }
         return count;
+    }
+
+    /** Returns the rows of a group that the office already holds. */
+    public BitSet getPadding(int index) {
+        return groups.get(index).padding();
     }
 
     public RowGroup readGroup(int index) {

@@ -99,8 +99,12 @@ public final class RecentChanges implements AutoCloseable {
             }
         }
         if (!batches.isEmpty()) {
-            batches.get(largestIndex).scanChanges(slot, (table, row, oldAddress, newAddress) -> {
+            boolean sharesParents = largestEntryCount > 4096 && Boolean.getBoolean("slicerelay.shareParents");
+            batches.get(largestIndex).scanChanges(slot, sharesParents, (table, row, oldAddress, newAddress) -> {
                 NetChange change = merged.remove(packRow(table, row));
+                if (oldAddress == newAddress && (change == null || !change.endsAfterLargest)) {
+                    plan.padInserts(table, row, newAddress);
+                }
                 plan.changeRow(
                         table,
                         row,
