@@ -25,7 +25,6 @@ public final class ChunkCodec {
     /** The limit of a decoded payload, and therefore of one row. */
     public static final int MAX_DECODED_BYTES = 256 * 1024 * 1024;
 
-    private static final int SELECTION_MARKER = 1;
     static final int HAS_NULLS = 1;
     static final int DELTA_ENCODED = 2;
 
@@ -48,17 +47,6 @@ public final class ChunkCodec {
         return new Message.Chunk(table, operation, changedColumns, images.size(), payload);
     }
 
-    /** Returns a chunk with the encoded rows of {@code shared}, of which the office applies only {@code selection}. */
-    public static Message.Chunk selectRows(Message.Chunk shared, BitSet selection) {
-        ByteWriter output = new ByteWriter(shared.payload().length + 1024);
-        output.writeVarint(SELECTION_MARKER);
-        output.writeVarint(shared.rowCount());
-        output.writeBytes(selection.toByteArray());
-        output.writeRaw(shared.payload(), 0, shared.payload().length);
-        return new Message.Chunk(
-                shared.table(), shared.operation(), null, selection.cardinality(), output.toByteArray());
-    }
-
     /** Decodes {@code chunk}, or throws {@link MalformedDataException}. */
     public static RowBlock decodeChunk(Schema schema, Message.Chunk chunk) {
         if (chunk.table() >= schema.tables().size()) {
@@ -68,23 +56,10 @@ public final class ChunkCodec {
         List<Column> columns = getChunkColumns(schema.getTable(chunk.table()), chunk.operation());
         byte[] payload = chunk.payload();
         ByteReader input = new ByteReader(payload);
-        if (payload.length == 0 || payload[0] != SELECTION_MARKER) {
-            return decodeRows(columns, chunk.rowCount(), payload, input);
-        }
-        input.skip(1);
-        int rowCount = input.readInt(MAX_ROW_COUNT);
-        BitSet selection = BitSet.valueOf(input.readBytes());
-        if (selection.length() > rowCount || selection.cardinality() != chunk.rowCount()) {
-            throw new MalformedDataException("the selection does not match a chunk of " + rowCount + " rows");
-        }
-        return decodeRows(columns, rowCount, payload, input).selectRows(selection);
-    }
-
-    private static RowBlock decodeRows(List<Column> columns, int rowCount, byte[] payload, ByteReader input) {
         int decodedSize = input.readInt(MAX_DECODED_BYTES);
         int start = input.skip(0);
         if (decodedSize == 0) {
-            return new RowBlock(columns, rowCount, payload, start);
+            return new RowBlock(columns, chunk.rowCount(), payload, start);
         }
         if (!input.hasRemaining() || Zstd.getFrameContentSize(payload, start, payload.length - start) != decodedSize) {
             throw new MalformedDataException("compressed chunk does not have the declared size " + decodedSize);
@@ -95,7 +70,7 @@ public final class ChunkCodec {
         } catch (ZstdException e) {
             throw new MalformedDataException("chunk cannot be decompressed: " + e.getMessage(), e);
         }
-        return new RowBlock(columns, rowCount, decoded, 0);
+        return new RowBlock(columns, chunk.rowCount(), decoded, 0);
     }
 
     private static byte[] compressPayload(ByteWriter uncompressed) {

@@ -4,9 +4,7 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Row;
-import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The decoded rows of one chunk, and a cursor over them. Not thread-safe. */
 public final class RowBlock implements Row {
@@ -19,7 +17,6 @@ public final class RowBlock implements Row {
     private final long[][] values;
 
     private int currentRow;
-    private int @Nullable [] selectedRows;
 
     RowBlock(List<Column> columns, int rowCount, byte[] data, int start) {
         this.rowCount = rowCount;
@@ -44,17 +41,12 @@ public final class RowBlock implements Row {
     }
 
     public int getRowCount() {
-        return selectedRows == null ? rowCount : selectedRows.length;
-    }
-
-    RowBlock selectRows(BitSet selection) {
-        selectedRows = selection.stream().toArray();
-        return this;
+        return rowCount;
     }
 
     /** Positions the cursor on {@code row} and returns it. */
     public Row moveTo(int row) {
-        currentRow = selectedRows == null ? row : selectedRows[row];
+        currentRow = row;
         return this;
     }
 

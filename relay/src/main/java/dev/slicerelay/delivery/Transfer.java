@@ -3,14 +3,11 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 
 /**
  * One delivery being sent: a cursor over a plan. One thread uses it at a time, and it outlives a broken connection.
@@ -149,29 +146,15 @@ final class Transfer implements AutoCloseable {
         ChunkEncoder encoder = generation.encoder();
         Chunk chunk;
         int rowCount;
-        BitSet padding = plans.getLast().getPadding(cursor.group());
         if (isStale() || filter.hasDroppedInserts()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
             OptionalLong staleHorizon = isStale() ? OptionalLong.of(getTarget().horizon()) : OptionalLong.empty();
             chunk = encoder.encodeEntries(
-                    group,
-                    filter.filterEntries(
-                            group,
-                            IntStream.range(0, entries.size())
-                                    .filter(index -> !padding.get(cursor.row() + index))
-                                    .mapToObj(entries::get)
-                                    .toList(),
-                            cursors.size() - 1,
-                            staleHorizon));
+                    group, filter.filterEntries(group, entries, cursors.size() - 1, staleHorizon));
             rowCount = entries.size();
         } else {
             chunk = encoder.encodeGroup(group, cursor.row());
             rowCount = chunk.rowCount();
-            if (!padding.isEmpty()) {
-                BitSet selection = padding.get(cursor.row(), cursor.row() + rowCount);
-                selection.flip(0, rowCount);
-                chunk = ChunkCodec.selectRows(chunk, selection);
-            }
         }
         boolean groupSent = cursor.row() + rowCount == group.rowCount();
         cursors.add(new Cursor(

@@ -84,19 +84,14 @@ final class Batch {
 
     /** Visits the rows that were in the office's slice before or after the batch, by table and row id. */
     void scanChanges(int slot, RowChangeConsumer consumer) {
-        scanChanges(slot, false, consumer);
-    }
-
-    /** With {@code includeKept}, also visits unchanged rows that the office keeps while their set changes. */
-    void scanChanges(int slot, boolean includeKept, RowChangeConsumer consumer) {
         for (int block = 0; block < blockCount; block++) {
             if (concernsOffice(block, slot)) {
-                scanBlock(block, slot, includeKept, consumer);
+                scanBlock(block, slot, consumer);
             }
         }
     }
 
-    private void scanBlock(int block, int slot, boolean includeKept, RowChangeConsumer consumer) {
+    private void scanBlock(int block, int slot, RowChangeConsumer consumer) {
         int oldSet = OfficeSets.EMPTY;
         int newSet = OfficeSets.EMPTY;
         boolean before = false;
@@ -110,7 +105,7 @@ final class Batch {
             }
             long oldAddress = before ? changes.getOldAddress(entry) : RowImages.ABSENT;
             long newAddress = after ? changes.getNewAddress(entry) : RowImages.ABSENT;
-            if (oldAddress != newAddress || (includeKept && after && oldSet != newSet)) {
+            if (oldAddress != newAddress) {
                 consumer.accept(changes.getTable(entry), changes.getRow(entry), oldAddress, newAddress);
             }
         }

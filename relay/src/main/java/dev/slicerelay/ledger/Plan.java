@@ -3,7 +3,6 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,8 +16,7 @@ public final class Plan implements AutoCloseable {
     private final SpillBuffer storage;
     private final Runnable releaseImages;
 
-    record StoredGroup(
-            int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data, BitSet padding) {}
+    record StoredGroup(int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data) {}
 
     Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, Runnable releaseImages) {
         this.target = target;
@@ -47,11 +45,6 @@ public final class Plan implements AutoCloseable {
             count += group.rowCount();
         }
         return count;
-    }
-
-    /** Returns the rows of a group that the office already holds. */
-    public BitSet getPadding(int index) {
-        return groups.get(index).padding();
     }
 
     public RowGroup readGroup(int index) {

@@ -7,7 +7,6 @@ import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +49,6 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         if (++group.rowCount == groupRowCount) {
             group.storeRows();
         }
-    }
-
-    /** Adds a row of the slice that the office does not apply, so that the group equals that of other offices. */
-    void padInserts(int table, int row, long address) {
-        OpenGroup group = getGroup(table, Operation.INSERT, false);
-        group.addAddress(row, address);
-        group.padding.set(group.rowCount - 1);
     }
 
     /** Adds the operation, if any, that turns one version into another. Either may be {@link RowImages#ABSENT}. */
@@ -119,7 +111,6 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         final ByteWriter data = new ByteWriter();
         int rowCount;
         int lastRow;
-        BitSet padding = new BitSet();
         long lastAddress;
 
         OpenGroup(int table, Operation operation, boolean byKey) {
@@ -140,11 +131,8 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
         void storeRows() {
             if (rowCount > 0) {
-                if (padding.cardinality() < rowCount) {
-                    groups.add(new Plan.StoredGroup(
-                            table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray()), padding));
-                }
-                padding = new BitSet();
+                groups.add(new Plan.StoredGroup(
+                        table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray())));
                 data.clear();
                 rowCount = 0;
                 lastAddress = RowImages.ABSENT;

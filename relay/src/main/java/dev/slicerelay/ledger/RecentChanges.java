@@ -99,12 +99,8 @@ public final class RecentChanges implements AutoCloseable {
             }
         }
         if (!batches.isEmpty()) {
-            boolean sharesParents = largestEntryCount > 4096 && Boolean.getBoolean("slicerelay.shareParents");
-            batches.get(largestIndex).scanChanges(slot, sharesParents, (table, row, oldAddress, newAddress) -> {
+            batches.get(largestIndex).scanChanges(slot, (table, row, oldAddress, newAddress) -> {
                 NetChange change = merged.remove(packRow(table, row));
-                if (oldAddress == newAddress && (change == null || !change.endsAfterLargest)) {
-                    plan.padInserts(table, row, newAddress);
-                }
                 plan.changeRow(
                         table,
                         row,
