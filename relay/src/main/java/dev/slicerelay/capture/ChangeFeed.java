@@ -48,7 +48,7 @@ public final class ChangeFeed implements AutoCloseable {
     private long resumeDefinitionId;
     private String lastFailure = "";
     private String lastBlockedReason = "";
-    private int sinkFailureCount;
+    private int copyFailureCount;
 
     /**
      * The settings of a feed.
@@ -63,7 +63,7 @@ public final class ChangeFeed implements AutoCloseable {
         this.source = source;
         this.sink = sink;
         maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
-        context = new FeedCursor.Context(source, sink, options.spillDirectory(), () -> {
+        context = new FeedCursor.Context(source, sink, options.spillDirectory(), new CopyPreemptions(), () -> {
             if (isClosed()) {
                 throw new CancellationException("the change feed is closed");
             }
@@ -162,7 +162,8 @@ public final class ChangeFeed implements AutoCloseable {
                 LOG.info("Capture has resumed at horizon {}", current.getHorizonNumber());
                 lastFailure = "";
                 lastBlockedReason = "";
-                sinkFailureCount = 0;
+                copyFailureCount = 0;
+                maintainer.setBlocked(false);
             }
             Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
             awaitClose(startNanos + interval.toNanos() - System.nanoTime());
@@ -195,8 +196,11 @@ public final class ChangeFeed implements AutoCloseable {
             LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
         }
         sink.reportBlocked(message);
-        // Each retry after a failure of the sink copies the source again.
-        return fromSource ? BLOCKED_DELAY : Duration.ofSeconds(Math.min(++sinkFailureCount, MAX_FAILURE_DELAY_SECONDS));
+        maintainer.setBlocked(failure instanceof ConfigurationException);
+        // Each retry after a failure of the sink or an unreadable row copies the source again.
+        return fromSource && !(failure instanceof SQLException error && Source.isDataError(error))
+                ? BLOCKED_DELAY
+                : Duration.ofSeconds(Math.min(++copyFailureCount, MAX_FAILURE_DELAY_SECONDS));
     }
 
     private void awaitClose(long timeoutNanos) {

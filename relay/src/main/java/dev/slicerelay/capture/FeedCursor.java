@@ -39,7 +39,12 @@ final class FeedCursor {
      *
      * @param cancellationCheck throws {@link CancellationException} once the feed is closed
      */
-    record Context(Source source, ChangeSink sink, Path spillDirectory, Runnable cancellationCheck) {}
+    record Context(
+            Source source,
+            ChangeSink sink,
+            Path spillDirectory,
+            CopyPreemptions preemptions,
+            Runnable cancellationCheck) {}
 
     private FeedCursor(Context context, Definition definition, Horizon horizon, CatalogState state) {
         this.context = context;
@@ -69,24 +74,26 @@ final class FeedCursor {
 
     /** Replaces the sink's content with a copy of all tables at a new horizon. */
     static FeedCursor rebuildSink(Context context) throws SQLException {
-        FeedCursor cursor;
         long startNanos = System.nanoTime();
         LongAdder rowCount = new LongAdder();
-        try (PinnedHorizon pinned = PinnedHorizon.open(context.source(), RETRY_TIMEOUT)) {
-            cursor = new FeedCursor(context, pinned.getDefinition(), pinned.getHorizon(), pinned.getCatalogState());
+        FeedCursor cursor = context.preemptions().runCopy(context.source(), pinned -> {
+            CatalogState state = pinned.getCatalogState();
             TableCopier copier = new TableCopier(context.source(), pinned);
-            for (int table = 0; table < cursor.state.tables().size(); table++) {
-                copier.addRelations(
-                        table, cursor.state.tables().get(table).leaves().keySet());
+            for (int table = 0; table < state.tables().size(); table++) {
+                copier.addRelations(table, state.tables().get(table).leaves().keySet());
             }
-            LOG.info("Copying {} tables at horizon {}", cursor.state.tables().size(), cursor.getHorizonNumber());
-            context.sink().beginRebuild(cursor.definition);
+            LOG.info(
+                    "Copying {} tables at horizon {}",
+                    state.tables().size(),
+                    pinned.getHorizon().getNumber());
+            context.sink().beginRebuild(pinned.getDefinition());
             copier.copyInParallel((table, images) -> {
                 context.cancellationCheck().run();
                 rowCount.add(images.size());
                 context.sink().loadRows(table, images);
             });
-        }
+            return new FeedCursor(context, pinned.getDefinition(), pinned.getHorizon(), state);
+        });
         LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         cursor.commitBatch(cursor.horizon);
         return cursor;
@@ -125,6 +132,10 @@ final class FeedCursor {
         } catch (JournalReader.JournalGapException e) {
             LOG.info("Rebuilding, because {}", e.getMessage());
             needsRebuild = true;
+        } catch (SQLException e) {
+            // A change record cannot be corrected, whereas a copy succeeds once its row has been.
+            needsRebuild |= Source.isDataError(e);
+            throw e;
         }
     }
 
@@ -171,32 +182,41 @@ final class FeedCursor {
     }
 
     /** Advances to a new horizon in one batch: from the journal where it explains a relation, otherwise by a copy. */
-    private void copyChangedTables(Connection connection) throws SQLException, IOException {
-        Horizon target;
-        try (PinnedHorizon pinned = PinnedHorizon.open(context.source(), RETRY_TIMEOUT)) {
-            if (!adoptDefinition(pinned.getDefinition())) {
-                return;
-            }
-            target = pinned.getHorizon();
-            CatalogState next = pinned.getCatalogState();
-            BitSet changedTables = new BitSet();
-            for (int table = 0; table < next.tables().size(); table++) {
-                changedTables.set(
-                        table,
-                        !next.tables().get(table).preservesRows(state.tables().get(table)));
-            }
-            // The reader of the old state ignores the records of added partitions, which are copied.
-            reader.readBatches(connection, List.of(horizon, target), changedTables, batch -> {
-                beginBatch(batch);
-                copyRelations(pinned, batch.unreadableTables());
-            });
-            setState(next);
-        }
-        commitBatch(target);
+    private void copyChangedTables(Connection connection) throws SQLException {
+        context.preemptions()
+                .runCopy(context.source(), pinned -> writePinnedBatch(connection, pinned))
+                .ifPresent(this::commitBatch);
     }
 
-    /** Copies {@code replacedTables} and the added partitions of the other tables. */
-    private void copyRelations(PinnedHorizon pinned, BitSet replacedTables) throws SQLException {
+    /** Returns the horizon to commit, or nothing if the sink needs a rebuild instead. */
+    private Optional<Horizon> writePinnedBatch(Connection connection, PinnedHorizon pinned)
+            throws SQLException, IOException {
+        if (!adoptDefinition(pinned.getDefinition())) {
+            return Optional.empty();
+        }
+        CatalogState next = pinned.getCatalogState();
+        BitSet changedTables = new BitSet();
+        for (int table = 0; table < next.tables().size(); table++) {
+            changedTables.set(
+                    table,
+                    !next.tables().get(table).preservesRows(state.tables().get(table)));
+        }
+        // The reader of the old state ignores the records of added partitions, which are copied.
+        reader.readBatches(connection, List.of(horizon, pinned.getHorizon()), changedTables, batch -> {
+            TableCopier copier = prepareCopier(pinned, batch.unreadableTables());
+            beginBatch(batch);
+            batch.unreadableTables().stream().forEach(sink::replaceTable);
+            copier.copySerially((table, images) -> {
+                context.cancellationCheck().run();
+                images.forEach(image -> sink.upsertRow(table, image));
+            });
+        });
+        setState(next);
+        return Optional.of(pinned.getHorizon());
+    }
+
+    /** Returns a copier of {@code replacedTables} and of the added partitions of the other tables. */
+    private TableCopier prepareCopier(PinnedHorizon pinned, BitSet replacedTables) throws SQLException {
         TableCopier copier = new TableCopier(context.source(), pinned);
         for (int table = 0; table < state.tables().size(); table++) {
             Set<Long> leafIds = new HashSet<>(
@@ -205,16 +225,14 @@ final class FeedCursor {
                 LOG.info(
                         "Copying table {}, whose change the journal does not explain",
                         definition.schema().getTable(table).getDisplayName());
-                sink.replaceTable(table);
+
             } else {
                 leafIds.removeAll(state.tables().get(table).leaves().keySet());
             }
             copier.addRelations(table, leafIds);
         }
-        copier.copySerially((table, images) -> {
-            context.cancellationCheck().run();
-            images.forEach(image -> sink.upsertRow(table, image));
-        });
+        copier.releaseUnusedLocks();
+        return copier;
     }
 
     private void beginBatch(Batch batch) throws IOException {

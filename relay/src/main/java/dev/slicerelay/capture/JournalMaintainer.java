@@ -5,6 +5,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ final class JournalMaintainer implements AutoCloseable {
     private volatile @Nullable Progress durableProgress;
     private volatile @Nullable Progress readProgress;
     private volatile boolean reading;
+    private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
     // Guarded by this.
     private Progress storedLease = new Progress(NO_LEASE, 0);
@@ -82,10 +84,23 @@ final class JournalMaintainer implements AutoCloseable {
         reading = false;
     }
 
+    /** States whether capture waits for an operator. After one retention in that state, unread records are reclaimed too. */
+    void setBlocked(boolean blocked) {
+        blockedSinceNanos =
+                blocked ? OptionalLong.of(blockedSinceNanos.orElseGet(System::nanoTime)) : OptionalLong.empty();
+    }
+
     private void maintainJournal() {
         try (Connection connection = source.getConnection()) {
             if (!renewLease(connection)) {
                 return;
+            }
+            long nowNanos = System.nanoTime();
+            if (nowNanos - blockedSinceNanos.orElse(nowNanos) > retention.toNanos()) {
+                Sql.executeUpdate(
+                        connection,
+                        Sql.loadResource(JournalMaintainer.class, "discard-horizons.sql"),
+                        retention.toMillis());
             }
             // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
             Sql.executeUpdate(connection, Sql.loadResource(JournalMaintainer.class, "prune-horizons.sql"));

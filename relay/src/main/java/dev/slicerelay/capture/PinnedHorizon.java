@@ -4,30 +4,37 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.LockWatchdog;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /**
  * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
- * rewrites, which are not MVCC-safe, so it delays DDL on them until it is closed. Not thread-safe.
+ * rewrites, which are not MVCC-safe, under a {@link LockWatchdog}. Not thread-safe.
  */
-public final class PinnedHorizon implements AutoCloseable {
+public final class PinnedHorizon {
     /** After so many lost races for the next horizon number, polling relays are asked to leave it free. */
     private static final int FAILURES_BEFORE_RESERVATION = 3;
 
     private final Connection connection;
+    private final LockWatchdog watchdog;
     private final Horizon horizon;
     private final String lockStatement;
     private final CatalogState state;
     private final Definition definition;
 
-    private PinnedHorizon(Connection connection, Horizon horizon, String lockStatement) throws SQLException {
+    private PinnedHorizon(Connection connection, LockWatchdog watchdog, Horizon horizon, String lockStatement)
+            throws SQLException {
+        this.watchdog = watchdog;
         this.connection = connection;
         this.horizon = horizon;
         this.lockStatement = lockStatement;
@@ -39,15 +46,34 @@ public final class PinnedHorizon implements AutoCloseable {
         }
     }
 
-    /** Pins a new horizon. Its queries have no timeout. */
-    public static PinnedHorizon open(Source source) throws SQLException {
-        PinnedHorizon pinned = open(source, Horizons.COMMAND_RETRY_TIMEOUT);
-        pinned.connection.setNetworkTimeout(Runnable::run, 0);
-        return pinned;
+    /** Work that reads the source at a pinned horizon. */
+    @FunctionalInterface
+    public interface Reader<T> {
+        T readHorizon(PinnedHorizon pinned) throws SQLException, IOException;
     }
 
-    static PinnedHorizon open(Source source, Duration retryTimeout) throws SQLException {
+    /** Runs {@code reader} at a new horizon. Its queries have no timeout. */
+    public static <T> T runPinned(Source source, Reader<T> reader) throws SQLException {
+        return runPinned(source, Horizons.COMMAND_RETRY_TIMEOUT, LockWatchdog.DEFAULT_WAIT_LIMIT, pinned -> {
+            pinned.connection.setNetworkTimeout(Runnable::run, 0);
+            return reader.readHorizon(pinned);
+        });
+    }
+
+    static <T> T runPinned(Source source, Duration retryTimeout, Duration waitLimit, Reader<T> reader)
+            throws SQLException {
         Connection snapshot = Sessions.openSnapshotSession(source);
+        return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
+            try {
+                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryTimeout));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static PinnedHorizon pinHorizon(
+            Source source, Connection snapshot, LockWatchdog watchdog, Duration retryTimeout) throws SQLException {
         try (Connection writer = source.openConnection()) {
             Installation.readRules(writer);
             return Retries.retryConflicts(retryTimeout, failureCount -> {
@@ -55,7 +81,7 @@ public final class PinnedHorizon implements AutoCloseable {
                     CatalogRecorder.recordCatalog(source, retryTimeout);
                 }
                 try {
-                    return pinSnapshot(snapshot, writer, failureCount >= FAILURES_BEFORE_RESERVATION);
+                    return pinSnapshot(snapshot, watchdog, writer, failureCount >= FAILURES_BEFORE_RESERVATION);
                 } catch (SQLException e) {
                     if (Retries.isConflict(e)) {
                         snapshot.rollback();
@@ -63,14 +89,11 @@ public final class PinnedHorizon implements AutoCloseable {
                     throw e;
                 }
             });
-        } catch (SQLException | RuntimeException e) {
-            snapshot.close();
-            throw e;
         }
     }
 
-    private static PinnedHorizon pinSnapshot(Connection snapshot, Connection writer, boolean reservesNumber)
-            throws SQLException {
+    private static PinnedHorizon pinSnapshot(
+            Connection snapshot, LockWatchdog watchdog, Connection writer, boolean reservesNumber) throws SQLException {
         record Locks(long catalogStateId, String statement) {}
         // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
         Locks locks = Sql.queryRows(writer, """
@@ -80,7 +103,7 @@ public final class PinnedHorizon implements AutoCloseable {
                 FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1""", row -> new Locks(row.getLong(1), row.getString(2)))
                 .getFirst();
         // LOCK takes no snapshot, so the transaction's snapshot is later than the locks.
-        Sql.executeScript(snapshot, locks.statement());
+        Sql.executeScript(snapshot, "SAVEPOINT locks;" + locks.statement());
         if (reservesNumber) {
             Sql.executeUpdate(
                     writer,
@@ -99,7 +122,7 @@ public final class PinnedHorizon implements AutoCloseable {
                 Sql.executeUpdate(writer, "UPDATE slicerelay.installation SET reserved_until = NULL");
             }
         }
-        return new PinnedHorizon(snapshot, horizon, locks.statement());
+        return new PinnedHorizon(snapshot, watchdog, horizon, locks.statement());
     }
 
     public Position getPosition() {
@@ -141,6 +164,8 @@ public final class PinnedHorizon implements AutoCloseable {
      * transaction could wait behind DDL that waits for this one: a deadlock that PostgreSQL cannot detect.
      */
     String exportSnapshot() throws SQLException {
+        // A subtransaction cannot export its snapshot.
+        Sql.executeScript(connection, "RELEASE SAVEPOINT locks");
         return Sql.queryRows(
                                 connection,
                                 "SELECT format('SET TRANSACTION SNAPSHOT %L;', pg_export_snapshot())",
@@ -149,8 +174,23 @@ public final class PinnedHorizon implements AutoCloseable {
                 + lockStatement;
     }
 
-    @Override
-    public void close() throws SQLException {
-        connection.close();
+    /** Releases the locks on all relations except {@code leafIds}, which belong to the tables {@code tableIds}. */
+    void restrictLocks(long[] tableIds, long[] leafIds, Connection autocommitted) throws SQLException {
+        // Locks can only be released together. The checksums show whether DDL has run before they are taken again.
+        List<String> statements = Sql.queryRows(
+                connection,
+                "SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', unnest(?::oid[])::regclass)",
+                row -> row.getString(1),
+                (Object) leafIds);
+        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks;" + String.join(";", statements));
+        String query = "SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}')";
+        if (!Sql.queryRows(connection, query, row -> row.getLong(1), tableIds, leafIds)
+                .equals(Sql.queryRows(autocommitted, query, row -> row.getLong(1), tableIds, leafIds))) {
+            throw Retries.createConflict("a table changed before its copy at horizon " + horizon.getNumber());
+        }
+    }
+
+    LockWatchdog getWatchdog() {
+        return watchdog;
     }
 }

@@ -66,6 +66,23 @@ final class TableCopier {
         }
     }
 
+    /** Lets DDL proceed on the relations that have no scheduled pages. */
+    void releaseUnusedLocks() throws SQLException {
+        List<TableFingerprint> tables = pinned.getCatalogState().tables();
+        try (Connection connection = source.getConnection()) {
+            pinned.restrictLocks(
+                    ranges.stream()
+                            .mapToLong(range -> tables.get(range.table()).id())
+                            .distinct()
+                            .toArray(),
+                    ranges.stream()
+                            .mapToLong(range -> range.relation().id())
+                            .distinct()
+                            .toArray(),
+                    connection);
+        }
+    }
+
     /** Copies the scheduled relations on the calling thread. */
     void copySerially(BlockConsumer consumer) throws SQLException {
         copyRanges(pinned.getConnection(), consumer);
@@ -127,6 +144,7 @@ final class TableCopier {
     private void runWorker(String importScript, BlockConsumer consumer) throws SQLException {
         boolean started = false;
         try (Connection connection = Sessions.openSnapshotSession(source)) {
+            pinned.getWatchdog().addSession(connection);
             Sql.executeScript(connection, importScript);
             started = true;
             copyRanges(connection, consumer);
@@ -161,7 +179,17 @@ final class TableCopier {
         String query = "SELECT " + columns + " FROM ONLY " + relation.sqlName() + " WHERE ctid >= '("
                 + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
         BlockBuffer buffer = new BlockBuffer(range.table(), consumer);
-        PinnedHorizon.streamRows(connection, CopyText.forRows(schema, range.table()), query, buffer::addImage);
+        try {
+            PinnedHorizon.streamRows(connection, CopyText.forRows(schema, range.table()), query, buffer::addImage);
+        } catch (SQLException e) {
+            throw Source.isDataError(e)
+                    ? new SQLException(
+                            "a row of table " + relation.sqlName()
+                                    + " cannot be read; correct it, or exclude the column: " + e.getMessage(),
+                            e.getSQLState(),
+                            e)
+                    : e;
+        }
         buffer.flushBlock();
         // A table lock does not prevent renaming the table's schema, after which the name may denote another table.
         if (!Sql.queryRows(connection, "SELECT ?::regclass::oid", row -> row.getLong(1), relation.sqlName())

@@ -24,25 +24,30 @@ final class SourceVerifier {
     /** Returns the operations that would turn the source's slice into the relay's. */
     static DifferenceReport compareSlice(Source source, Replica.Contents contents, String officeId)
             throws SQLException {
-        Ledger ledger = contents.ledger();
         // The earlier view keeps the pinned horizon in the ledger's window.
-        try (SliceView earlier = ledger.openView(officeId);
-                PinnedHorizon pinned = PinnedHorizon.open(source)) {
-            if (pinned.getDefinition().id() != contents.mirror().getDefinition().id()) {
-                throw new IllegalStateException("the rules or the schema changed during the verification; retry");
+        try (SliceView earlier = contents.ledger().openView(officeId)) {
+            return PinnedHorizon.runPinned(
+                    source, pinned -> compareAtHorizon(pinned, contents, officeId, earlier.getSlot()));
+        }
+    }
+
+    private static DifferenceReport compareAtHorizon(
+            PinnedHorizon pinned, Replica.Contents contents, String officeId, int slot) throws SQLException {
+        Ledger ledger = contents.ledger();
+        if (pinned.getDefinition().id() != contents.mirror().getDefinition().id()) {
+            throw new IllegalStateException("the rules or the schema changed during the verification; retry");
+        }
+        SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
+        awaitHorizon(ledger, pinned.getPosition().horizon());
+        try (SliceView later = ledger.openView(officeId);
+                SliceView view = ledger.findView(pinned.getPosition().horizon(), slot)) {
+            if (view == null || later.getSlot() != slot) {
+                throw new IllegalStateException("a table was copied again, or office " + officeId
+                        + " was created or deleted, during the verification; retry");
             }
-            SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
-            awaitHorizon(ledger, pinned.getPosition().horizon());
-            try (SliceView later = ledger.openView(officeId);
-                    SliceView view = ledger.findView(pinned.getPosition().horizon(), earlier.getSlot())) {
-                if (view == null || later.getSlot() != earlier.getSlot()) {
-                    throw new IllegalStateException("a table was copied again, or office " + officeId
-                            + " was created or deleted, during the verification; retry");
-                }
-                DifferenceReport report = new DifferenceReport(view);
-                Comparison.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
-                return report;
-            }
+            DifferenceReport report = new DifferenceReport(view);
+            Comparison.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
+            return report;
         }
     }
 

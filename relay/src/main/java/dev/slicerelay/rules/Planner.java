@@ -9,6 +9,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Plan.OfficePlan;
 import dev.slicerelay.rules.Plan.RowCounts;
 import dev.slicerelay.rules.Plan.TablePlan;
+import dev.slicerelay.source.LockWatchdog;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -100,9 +101,11 @@ public final class Planner {
             connection.setNetworkTimeout(Runnable::run, 0);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setAutoCommit(false);
-            OfficePlan plan = new OfficePlan(officeId, countRows(connection, officeId));
-            connection.rollback();
-            return plan;
+            return LockWatchdog.runWatched(source, connection, LockWatchdog.DEFAULT_WAIT_LIMIT, _ -> {
+                OfficePlan plan = new OfficePlan(officeId, countRows(connection, officeId));
+                connection.rollback();
+                return plan;
+            });
         } catch (SQLException e) {
             throw new CompletionException(e);
         }

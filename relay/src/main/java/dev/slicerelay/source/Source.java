@@ -84,6 +84,11 @@ public final class Source implements AutoCloseable {
         return String.valueOf(error.getSQLState()).matches("08...|57P..");
     }
 
+    /** Returns whether the server cannot send a row: it has text with no UTF-8 form, or exceeds a size limit. */
+    public static boolean isDataError(SQLException error) {
+        return String.valueOf(error.getSQLState()).matches("22...|54000");
+    }
+
     private SQLException createConnectionError(SQLException cause) {
         return new SQLException(
                 "cannot connect to the source " + url + ": " + cause.getMessage(), cause.getSQLState(), cause);

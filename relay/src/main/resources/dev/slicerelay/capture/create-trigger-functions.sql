@@ -12,45 +12,60 @@ DECLARE
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
         SET IntervalStyle = postgres SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
         SET search_path = pg_catalog, pg_temp$sql$;
-    insert_prefix text := 'INSERT INTO slicerelay.journal_' || segment
-        || ' VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID';
-    insert_images text := insert_prefix
-        || ', pg_catalog.textin(pg_catalog.record_out(OLD)), pg_catalog.textin(pg_catalog.record_out(NEW)))';
+    -- A record with no image makes relays copy the table. It stands for a row that cannot be formatted, or whose images
+    -- could exceed the 1 GB limit of a tuple. The inner block writes nothing, so it is assigned no transaction id.
+    body text := format($sql$
+        DECLARE
+            old_image pg_catalog.text;
+            new_image pg_catalog.text;
+        BEGIN
+            BEGIN
+                %%s
+                IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image))
+                    OPERATOR(pg_catalog.>) 134217728
+                THEN
+                    RAISE program_limit_exceeded;
+                END IF;
+            EXCEPTION WHEN OTHERS THEN
+                old_image := NULL;
+                new_image := NULL;
+            END;
+            INSERT INTO slicerelay.journal_%s VALUES (
+                pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID, old_image, new_image);
+            RETURN NULL;
+        END $sql$, segment);
+    format_images text := $sql$
+        old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
+        new_image := pg_catalog.textin(pg_catalog.record_out(NEW));$sql$;
 BEGIN
     -- Testing for the usual settings is cheaper than setting them.
-    EXECUTE format(template, 'capture_1', '', format($sql$
-        BEGIN
-            IF pg_catalog.starts_with(pg_catalog.current_setting('DateStyle'), 'ISO')
-                AND pg_catalog.current_setting('extra_float_digits')::pg_catalog.int4 OPERATOR(pg_catalog.>) 0
-            THEN
-                %s;
-            ELSE
-                %s, slicerelay.format_row(OLD), slicerelay.format_row(NEW));
-            END IF;
-            RETURN NULL;
-        END $sql$, insert_images, insert_prefix));
-    EXECUTE format(template, 'capture_2', all_settings, format('BEGIN %s; RETURN NULL; END', insert_images));
-    -- Virtual generated columns are NULL in OLD and NEW. A record with no image makes relays copy the table.
-    EXECUTE format(template, 'capture_3', all_settings, format($sql$
+    EXECUTE format(template, 'capture_1', '', format(body, format($sql$
+        IF pg_catalog.starts_with(pg_catalog.current_setting('DateStyle'), 'ISO')
+            AND pg_catalog.current_setting('extra_float_digits')::pg_catalog.int4 OPERATOR(pg_catalog.>) 0
+        THEN
+            %s
+        ELSE
+            old_image := slicerelay.format_row(OLD);
+            new_image := slicerelay.format_row(NEW);
+        END IF;$sql$, format_images)));
+    EXECUTE format(template, 'capture_2', all_settings, format(body, format_images));
+    -- Virtual generated columns are NULL in OLD and NEW. The writer's snapshot may predate DDL on the table, whereas
+    -- the functions in HAVING read the current catalog. If the two differ, query is NULL and EXECUTE fails.
+    EXECUTE format(template, 'capture_3', all_settings, format(body, $sql$
         DECLARE
             query text := (
                 SELECT 'SELECT textin(record_out(ROW(' || string_agg(
                     CASE attgenerated WHEN 'v' THEN '(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod)
                     ELSE quote_ident(attname) END, ',' ORDER BY attnum) || '))) FROM (SELECT ($1).*) image'
-                FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-                WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped);
-            old_image text;
-            new_image text;
+                FROM pg_attribute LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+                WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped
+                HAVING bool_and((attgenerated <> 'v' OR pg_describe_object(d.tableoid, d.oid, 0) IS NOT NULL)
+                    AND attname IS NOT DISTINCT FROM
+                        (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3]));
         BEGIN
-            BEGIN
-                IF TG_OP <> 'INSERT' THEN EXECUTE query INTO old_image USING OLD; END IF;
-                IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
-            EXCEPTION WHEN OTHERS THEN
-                old_image := NULL;
-            END;
-            %s, old_image, new_image);
-            RETURN NULL;
-        END $sql$, insert_prefix));
+            IF TG_OP <> 'INSERT' THEN EXECUTE query INTO old_image USING OLD; END IF;
+            IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
+        END;$sql$));
 END $$;
 SELECT slicerelay.define_trigger_functions(0);
 

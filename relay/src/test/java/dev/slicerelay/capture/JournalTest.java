@@ -137,12 +137,12 @@ class JournalTest {
                 }
             });
             proxy.setDelay(Duration.ofMillis(25));
-            try (PinnedHorizon pinned = PinnedHorizon.open(distant)) {
-                TestFeed.waitUntil(() ->
-                        feed.sink.getPosition().horizon() > pinned.getPosition().horizon());
+            try {
+                Position position = PinnedHorizon.runPinned(distant, PinnedHorizon::getPosition);
+                TestFeed.waitUntil(() -> feed.sink.getPosition().horizon() > position.horizon());
                 assertThat(feed.sink.getCommits())
                         .map(RecordingSink.Commit::position)
-                        .contains(pinned.getPosition());
+                        .contains(position);
             } finally {
                 stopped.set(true);
             }
@@ -181,7 +181,7 @@ class JournalTest {
     void pinnedHorizonHasTheRowsThatFeedsCommitThere() throws SQLException {
         try (TestFeed feed = TestFeed.start(database)) {
             database.execute("UPDATE item SET version = 1");
-            try (PinnedHorizon pinned = PinnedHorizon.open(feed.source)) {
+            Position position = PinnedHorizon.runPinned(feed.source, pinned -> {
                 database.execute("UPDATE item SET version = 2");
                 feed.assertCopies();
                 RowReader reader = new RowReader(
@@ -192,13 +192,15 @@ class JournalTest {
                         "TABLE public.item",
                         image -> versions.add(reader.wrap(image).getLong(1)));
                 assertThat(versions).containsExactly(1L);
-                assertThat(feed.sink.getCommits())
-                        .filteredOn(commit -> commit.position().equals(pinned.getPosition()))
-                        .flatMap(commit -> commit.getRows("item"))
-                        .containsExactly("1|1");
+
                 assertThatThrownBy(() -> database.execute("SET lock_timeout = 10; TRUNCATE item"))
                         .hasMessageContaining("lock timeout");
-            }
+                return pinned.getPosition();
+            });
+            assertThat(feed.sink.getCommits())
+                    .filteredOn(commit -> commit.position().equals(position))
+                    .flatMap(commit -> commit.getRows("item"))
+                    .containsExactly("1|1");
         }
     }
 

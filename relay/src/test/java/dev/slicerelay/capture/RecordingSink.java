@@ -29,6 +29,7 @@ final class RecordingSink implements ChangeSink {
     private History history = new History(Map.of(), 0);
     private long confirmedNanos = System.nanoTime();
     private volatile Runnable commitHook = () -> {};
+    private volatile Runnable rowHook = () -> {};
 
     record Commit(Position position, Map<String, List<String>> tables) {
         List<String> getRows(String table) {
@@ -56,6 +57,7 @@ final class RecordingSink implements ChangeSink {
 
     @Override
     public synchronized void upsertRow(int table, byte[] image) {
+        rowHook.run();
         Schema schema = getDefinition().schema();
         Row row = new RowReader(schema.getTable(table).columns()).wrap(image);
         ByteWriter line = new ByteWriter();
@@ -106,6 +108,11 @@ final class RecordingSink implements ChangeSink {
     /** Sets code that runs on the capture thread before each commit. */
     void setCommitHook(Runnable hook) {
         commitHook = hook;
+    }
+
+    /** Sets code that runs before each row is stored, under this object's monitor. */
+    void setRowHook(Runnable hook) {
+        rowHook = hook;
     }
 
     synchronized boolean isCurrentAsOf(long nanos) {

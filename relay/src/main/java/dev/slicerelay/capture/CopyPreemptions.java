@@ -1,0 +1,33 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.LockWatchdog;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/**
+ * Decides how long DDL may wait for a feed's table copy. The limit doubles with each preempted copy of one definition,
+ * so that frequent DDL cannot prevent every copy from completing. Owned by the capture thread.
+ */
+final class CopyPreemptions {
+    private long definitionId;
+    private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
+
+    /** Runs {@code copy} at a new pinned horizon. */
+    <T> T runCopy(Source source, PinnedHorizon.Reader<T> copy) throws SQLException {
+        try {
+            T result = PinnedHorizon.runPinned(source, FeedCursor.RETRY_TIMEOUT, waitLimit, pinned -> {
+                if (pinned.getDefinition().id() != definitionId) {
+                    definitionId = pinned.getDefinition().id();
+                    waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
+                }
+                return copy.readHorizon(pinned);
+            });
+            waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
+            return result;
+        } catch (LockWatchdog.PreemptedException e) {
+            waitLimit = waitLimit.multipliedBy(2);
+            throw e;
+        }
+    }
+}
