@@ -111,7 +111,7 @@ public final class Comparison {
             boolean wholeTable = scope.depth() + splitBits == 0;
             remoteRowCount += wholeTable ? count : 0;
             if (wholeTable && count == 0) {
-                view.scanRows(scope.table(), -1, (row, address) -> sink.insertRow(scope.table(), row, address));
+                SortedInserts.insertTable(view, scope.table(), sink);
                 return;
             }
             if (local == null) {

@@ -42,8 +42,8 @@ final class CostScenarios {
         Database source = workload.getSource();
         source.execute("CREATE TABLE uncaptured_price (LIKE price INCLUDING ALL);"
                 + " INSERT INTO uncaptured_price SELECT * FROM price WHERE id >= " + firstId
-+ "; ALTER TABLE uncaptured_price ADD FOREIGN KEY (price_list_id) REFERENCES price_list,"
-+ " ADD FOREIGN KEY (product_id) REFERENCES product");
+                + "; ALTER TABLE uncaptured_price ADD FOREIGN KEY (price_list_id) REFERENCES price_list,"
+                + " ADD FOREIGN KEY (product_id) REFERENCES product");
         workload.drainDeliveries();
         double[] uncapturedRates = new double[REPETITION_COUNT];
         double[] capturedRates = new double[REPETITION_COUNT];
