@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This object's monitor guards the mutable state. Only the capture thread appends and evicts.
  */
 final class BatchWindow {
-    private static final long MAX_ENTRY_COUNT = 16_000_000;
+    private static final long MAX_BYTE_COUNT = 512L << 20;
 
     private final long retentionNanos;
     private final Map<Long, Batch> batches = new HashMap<>();
@@ -20,7 +20,7 @@ final class BatchWindow {
     private final TreeMap<Long, Integer> imagePins = new TreeMap<>();
     private Batch oldest;
     private volatile Batch head;
-    private long entryCount;
+    private long byteCount;
 
     BatchWindow(Batch first, Duration retention) {
         retentionNanos = retention.toNanos();
@@ -38,7 +38,7 @@ final class BatchWindow {
 
     synchronized void appendBatch(Batch batch) {
         batches.put(batch.getPosition().horizon(), batch);
-        entryCount += batch.getChanges().size();
+        byteCount += batch.getByteCount();
         head.setNext(batch);
         head = batch;
     }
@@ -62,11 +62,11 @@ final class BatchWindow {
         for (Batch next = oldest.getNext();
                 next != null && oldest.getPosition().horizon() < pinned;
                 next = oldest.getNext()) {
-            if (nowNanos - next.getPublishedNanos() < retentionNanos && entryCount <= MAX_ENTRY_COUNT) {
+            if (nowNanos - next.getPublishedNanos() < retentionNanos && byteCount <= MAX_BYTE_COUNT) {
                 break;
             }
             batches.remove(oldest.getPosition().horizon());
-            entryCount -= next.getChanges().size();
+            byteCount -= next.getByteCount();
             oldest = next;
         }
         long graphHorizon = oldest.getPosition().horizon();

@@ -28,7 +28,7 @@ public final class RecentChanges implements AutoCloseable {
         for (Batch batch = last.getNext();
                 batch != null && batch.getPosition().horizon() <= endHorizon;
                 batch = batch.getNext()) {
-            int count = batch.estimateEntryCount(slot);
+            int count = batch.getIndex().estimateEntryCount(slot);
             if (count > largestEntryCount) {
                 largestEntryCount = count;
                 largestIndex = batches.size();
@@ -50,9 +50,8 @@ public final class RecentChanges implements AutoCloseable {
     private long findEndHorizon(long minEndHorizon, int largeEntryCount) {
         long endHorizon = Long.MAX_VALUE;
         for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
-            if (batch.getChanges().size() > largeEntryCount
-                    && batch.getPosition().horizon() >= minEndHorizon
-                    && batch.estimateEntryCount(slot) > largeEntryCount) {
+            if (batch.getPosition().horizon() >= minEndHorizon
+                    && batch.getIndex().estimateEntryCount(slot) > largeEntryCount) {
                 endHorizon = batch.getPosition().horizon();
             }
         }
@@ -90,7 +89,7 @@ public final class RecentChanges implements AutoCloseable {
         for (int index = 0; index < batches.size(); index++) {
             boolean afterLargest = index > largestIndex;
             if (index != largestIndex) {
-                batches.get(index).scanChanges(slot, (table, row, oldAddress, newAddress) -> {
+                batches.get(index).getIndex().scanChanges(slot, (table, row, oldAddress, newAddress) -> {
                     NetChange change =
                             merged.computeIfAbsent(packRow(table, row), _ -> new NetChange(oldAddress, afterLargest));
                     change.newAddress = newAddress;
@@ -99,7 +98,7 @@ public final class RecentChanges implements AutoCloseable {
             }
         }
         if (!batches.isEmpty()) {
-            batches.get(largestIndex).scanChanges(slot, (table, row, oldAddress, newAddress) -> {
+            batches.get(largestIndex).getIndex().scanChanges(slot, (table, row, oldAddress, newAddress) -> {
                 NetChange change = merged.remove(packRow(table, row));
                 plan.changeRow(
                         table,

@@ -140,7 +140,7 @@ public final class SliceView implements RowSource, AutoCloseable {
 
     private void absorbBatches() {
         for (Batch batch = lastAbsorbed.getNext(); batch != null; batch = batch.getNext()) {
-            batch.scanChanges(slot, (table, row, oldAddress, _) -> {
+            batch.getIndex().scanChanges(slot, (table, row, oldAddress, _) -> {
                 Overlay overlay = getOverlay(table);
                 if (overlay.rows().checkedAdd(row) && oldAddress != RowImages.ABSENT) {
                     overlay.addresses().put(row, oldAddress);
