@@ -22,6 +22,11 @@ sealed interface Flow {
     /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
     void propagateChange(int row, int oldSet, int newSet);
 
+    /** As {@link #propagateChange}, where the only difference is the one office of {@code gainedSet}. */
+    default void propagateGain(int row, int oldSet, int newSet, int gainedSet) {
+        propagateChange(row, oldSet, newSet);
+    }
+
     /** Loads what {@link #addInput} reads for a chain of rows of the target. */
     void prefetchInputs(Prefetcher rows);
 
@@ -127,16 +132,28 @@ sealed interface Flow {
             replaceSet(newValue, SetMultisets.NO_SET, set);
         }
 
-        private void replaceSet(int value, int oldSet, int newSet) {
-            if (value == NOT_FOUND) {
-                return;
+        @Override
+        public void propagateGain(int row, int oldSet, int newSet, int gainedSet) {
+            int value = edge.getValue(row);
+            if (value != NOT_FOUND) {
+                updateMultiset(value, oldSet, newSet);
+                invalidateParent(value, EMPTY, gainedSet);
             }
+        }
+
+        private void replaceSet(int value, int oldSet, int newSet) {
+            if (value != NOT_FOUND) {
+                updateMultiset(value, oldSet, newSet);
+                invalidateParent(value, oldSet, newSet);
+            }
+        }
+
+        private void updateMultiset(int value, int oldSet, int newSet) {
             int oldHandle = handles.getInt(value);
             int newHandle = multisets.replaceSet(oldHandle, oldSet, newSet);
             if (newHandle != oldHandle) {
                 handles.setInt(value, newHandle);
             }
-            invalidateParent(value, oldSet, newSet);
         }
 
         /** States that the multiset of {@code value} has had {@code oldSet} replaced by {@code newSet}. */

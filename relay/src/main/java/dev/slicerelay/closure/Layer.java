@@ -136,11 +136,12 @@ final class Layer implements AutoCloseable {
             }
             int oldSet = getSet(row);
             storage.getUnion().addSet(oldSet);
-            storage.getUnion().addSet((int) gains.getLong(index));
+            int gainedSet = (int) gains.getLong(index);
+            storage.getUnion().addSet(gainedSet);
             int newSet = storage.getUnion().finishUnion(oldSet);
             if (newSet != oldSet) {
                 changeSet(row, oldSet, newSet);
-                propagateChange(externalOutputs, row, oldSet, newSet);
+                externalOutputs.forEach(flow -> flow.propagateGain(row, oldSet, newSet, gainedSet));
             }
         }
         gains.clear();

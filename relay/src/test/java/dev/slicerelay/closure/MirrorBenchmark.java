@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
@@ -13,7 +15,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -69,15 +71,26 @@ public final class MirrorBenchmark {
                 mirror.getPosition(),
                 new ReentrantLock(),
                 ledgerDirectory,
-                LedgerOptions.createDefault(Duration.ofDays(1), ForkJoinPool.commonPool()));
+                new LedgerOptions(
+                        Duration.ZERO,
+                        Duration.ofDays(1),
+                        64 << 20,
+                        4096,
+                        0,
+                        Executors.newSingleThreadExecutor(
+                                Thread.ofPlatform().daemon().factory()),
+                        random.split(),
+                        System::nanoTime));
         for (int run = 0; run < 3; run++) {
             measurePhase("mixed changes", () -> runBatches(250, this::writeMixedChange));
         }
         for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
             data.moveList(mirror, list, true);
-            measurePhase("move list " + list, this::commitMove);
+            measurePhase("move list " + list, this::commitBatch);
+            measurePhase("log of move " + list, this::awaitLog);
             data.moveList(mirror, list, false);
             commitBatch();
+            awaitLog();
         }
         measurePhase("move 10,000 customers", this::moveCustomers);
         measurePhase("children of one product", () -> runBatches(500, () -> insertOrderLine(0)));
@@ -152,24 +165,19 @@ public final class MirrorBenchmark {
         return commitBatch();
     }
 
-    private long commitMove() {
-        long startNanos = System.nanoTime();
-        return commitBatch(() ->
-                System.out.printf(Locale.ROOT, "published after %.3f s, ", (System.nanoTime() - startNanos) / 1e9));
+    /** Waits for the membership log, which runs on another thread, and releases the horizons that it held. */
+    private long awaitLog() {
+        requireNonNull(ledger).flushLog().join();
+        return commitBatch();
     }
 
     private long commitBatch() {
-        return commitBatch(() -> {});
-    }
-
-    private long commitBatch(Runnable onPublished) {
         ChangeSet changes =
                 mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
         if (ledger != null) {
-            ledger.appendBatch(mirror.getPosition(), changes, onPublished);
+            ledger.appendBatch(mirror.getPosition(), changes, () -> {});
+            ledger.releaseHorizons(mirror::releaseHorizons);
         }
-        mirror.releaseHorizons(
-                mirror.getPosition().horizon() - 1, mirror.getPosition().horizon() - 1);
         return changes.size();
     }
 
