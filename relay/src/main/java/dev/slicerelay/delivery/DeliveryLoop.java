@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class DeliveryLoop {
+    /** The interval between deliveries follows this multiple of the last one's duration, up to this multiple of its minimum. */
+    private static final int PACING_FACTOR = 3;
+
     private enum State {
         IDLE,
         WORKING,
@@ -180,6 +183,13 @@ final class DeliveryLoop {
             reconciliationRequired = false;
             auditor.onReconciled();
         }
+        // Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer.
+        long intervalNanos = options.deliveryInterval().toNanos();
+        nextPollNanos = lastDeliveryNanos
+                + Math.clamp(
+                        PACING_FACTOR * (runtime.getNanos() - lastDeliveryNanos),
+                        intervalNanos,
+                        PACING_FACTOR * intervalNanos);
         position = sent.target();
         cursor = position;
         slot = sent.slot();

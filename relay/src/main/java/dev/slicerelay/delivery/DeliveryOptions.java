@@ -23,7 +23,7 @@ public record DeliveryOptions(
         int chunkBytes,
         int turnBytes) {
     public static final DeliveryOptions DEFAULT = new DeliveryOptions(
-            Duration.ofMillis(100),
+            Duration.ofMillis(160),
             Duration.ofSeconds(5),
             Duration.ofSeconds(20),
             Duration.ofSeconds(30),

@@ -74,6 +74,9 @@ public interface Dialect extends AutoCloseable {
     /** Starts a write transaction. If {@code suspendForeignKeys}, the database need not enforce foreign keys in it. */
     void beginTransaction(boolean suspendForeignKeys) throws SQLException;
 
+    /** Announces that the next transaction inserts many rows and migrates no table. It affects only speed. */
+    default void prepareLoad() throws SQLException {}
+
     /** Defers every foreign key that can be deferred until the end of the transaction. */
     void deferForeignKeys() throws SQLException;
 

@@ -197,6 +197,9 @@ final class DatabaseWriter implements AutoCloseable {
         while (usable) {
             boolean committed = false;
             try {
+                if (mode == ApplyMode.BULK || (mode == ApplyMode.DIRECT && storedSchema == null)) {
+                    dialect.prepareLoad();
+                }
                 dialect.beginTransaction(migrating || mode == ApplyMode.BULK);
                 if (dialect.canMaskViolations()) {
                     pollExternalWrites();

@@ -32,9 +32,13 @@ public final class SqliteDialect implements Dialect {
             Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
+    private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
+
     private final SqlSession session;
     private final SqliteRowStatements rowStatements;
     private final @Nullable WalCheckpointer checkpointer;
+    private final LoadPermit permit = new LoadPermit();
+    private boolean temporaryDataInMemory;
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
     private List<Trigger> triggersToRestore = List.of();
@@ -47,7 +51,7 @@ public final class SqliteDialect implements Dialect {
         this.checkpointer = checkpointer;
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
-        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding));
+        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding), permit);
         dataVersion = session.queryLong("PRAGMA data_version");
     }
 
@@ -132,6 +136,19 @@ public final class SqliteDialect implements Dialect {
         return session.queryLong("SELECT count(*) FROM pragma_foreign_key_check(?)", table.name());
     }
 
+    /**
+     * Once one statement's journal has spilled to a file, every later statement of the transaction writes there too.
+     * A journal in memory prevents that. It may have to hold a rebuilt index, so it is used only for small databases.
+     */
+    @Override
+    public void prepareLoad() throws SQLException {
+        if (session.queryLong("PRAGMA page_count") * session.queryLong("PRAGMA page_size")
+                <= MAX_MEMORY_JOURNAL_FILE_BYTES) {
+            session.executeSql("PRAGMA temp_store = MEMORY");
+            temporaryDataInMemory = true;
+        }
+    }
+
     @Override
     public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
         requireNonNull(checkpointer).completePassIfDue();
@@ -143,6 +160,11 @@ public final class SqliteDialect implements Dialect {
         triggersToRestore = List.of();
         rowStatements.setAlwaysAborting(false);
         session.executeUpdate("BEGIN IMMEDIATE");
+        if (temporaryDataInMemory) {
+            // BEGIN has chosen the journal's storage. Sorts must still spill to files.
+            session.executeSql("PRAGMA temp_store = FILE");
+            temporaryDataInMemory = false;
+        }
     }
 
     @Override
@@ -192,12 +214,14 @@ public final class SqliteDialect implements Dialect {
     @Override
     public void commitTransaction() throws SQLException {
         recreateTriggers(triggersToRestore, UnaryOperator.identity());
+        permit.releasePermit();
         session.executeUpdate("COMMIT");
         requireNonNull(checkpointer).startPassIfDue();
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
+        permit.releasePermit();
         rollbackSession(session);
     }
 

@@ -28,10 +28,12 @@ final class SqliteRowStatements implements RowStatements {
 
     private final SqlSession session;
     private final ValueCodec codec;
+    private final LoadPermit permit;
     private final Map<BoundTable, String> conflictPolicies = new WeakHashMap<>();
     private boolean alwaysAborting;
 
-    SqliteRowStatements(SqlSession session, ValueCodec codec) {
+    SqliteRowStatements(SqlSession session, ValueCodec codec, LoadPermit permit) {
+        this.permit = permit;
         this.session = session;
         this.codec = codec;
     }
@@ -53,6 +55,7 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        permit.admitRows(rows.size());
         // OR IGNORE would keep the effects of a BEFORE trigger on a row that it skips.
         return table.getLocal().hasTriggers()
                 ? insertRows(table, rows)

@@ -16,13 +16,15 @@ import org.slf4j.LoggerFactory;
  * bulk while commits continue, and the writer then copies the remainder between two transactions.
  */
 public final class WalCheckpointer implements AutoCloseable {
-    public static final long THRESHOLD_BYTES = 12 * 1024L * 1024;
+    /** A checkpoint is due at a WAL size between this and twice this. */
+    public static final long THRESHOLD_BYTES = 16 * 1024L * 1024;
     /**
      * The checkpoint of a large delivery starts after one to two times this delay. Offices that share a disk get such a
      * delivery together, and the checkpoints of the first would delay the commits of the last.
      */
     private static final long LARGE_PASS_DELAY_MILLIS = 30_000;
 
+    private static final int ROUND_COUNT = 3;
     private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
@@ -31,12 +33,13 @@ public final class WalCheckpointer implements AutoCloseable {
     private final long thresholdFrameCount;
     private long frameCount;
     private long dueFrameCount;
+    /** The size at which the writer waits for {@link #pass}. */
+    private long maxFrameCount;
+
     private @Nullable Pass pass;
 
-    /** A background checkpoint. The writer waits for it once the WAL has {@code maxFrameCount} frames. */
-    private record Pass(CompletableFuture<Boolean> start, CompletableFuture<?> end, long maxFrameCount) {}
-
-    private record WalSize(long frameCount, long copiedFrameCount) {}
+    /** A background checkpoint. */
+    private record Pass(CompletableFuture<Boolean> start, CompletableFuture<?> end) {}
 
     WalCheckpointer(String location, SqlSession writer) throws SQLException {
         this.location = location;
@@ -46,15 +49,19 @@ public final class WalCheckpointer implements AutoCloseable {
 
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
-        WalSize size = writer.queryList(
-                        "PRAGMA wal_checkpoint(NOOP)", result -> new WalSize(result.getLong(2), result.getLong(3)))
+        long size = writer.queryList("PRAGMA wal_checkpoint(NOOP)", result -> result.getLong(2))
                 .getFirst();
-        frameCount = size.frameCount();
+        boolean isLargeCommit = size - (size < frameCount ? 0 : frameCount) > thresholdFrameCount;
+        if (pass == null || isLargeCommit) {
+            maxFrameCount = 2 * size + thresholdFrameCount;
+        }
+        frameCount = size;
         if (frameCount < thresholdFrameCount) {
-            dueFrameCount = 0;
+            // Offices with equal write rates on one disk would otherwise checkpoint together.
+            dueFrameCount = ThreadLocalRandom.current().nextLong(thresholdFrameCount, 2 * thresholdFrameCount);
         } else if (pass == null && frameCount >= dueFrameCount) {
             CompletableFuture<Boolean> start = CompletableFuture.completedFuture(true);
-            if (frameCount - size.copiedFrameCount() > 2 * thresholdFrameCount) {
+            if (isLargeCommit) {
                 long delayMillis =
                         ThreadLocalRandom.current().nextLong(LARGE_PASS_DELAY_MILLIS, 2 * LARGE_PASS_DELAY_MILLIS);
                 start = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
@@ -62,14 +69,13 @@ public final class WalCheckpointer implements AutoCloseable {
             pass = new Pass(
                     start,
                     start.thenRunAsync(
-                            this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start),
-                    2 * frameCount + thresholdFrameCount);
+                            this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start));
         }
     }
 
     /** Called before each write transaction. */
     void completePassIfDue() {
-        if (pass != null && (pass.end().isDone() || frameCount >= pass.maxFrameCount())) {
+        if (pass != null && (pass.end().isDone() || frameCount >= maxFrameCount)) {
             awaitPass();
             // A reader can prevent the restart.
             dueFrameCount = frameCount + thresholdFrameCount / 8;
@@ -88,7 +94,10 @@ public final class WalCheckpointer implements AutoCloseable {
     private void runPass() {
         runOrWarn(() -> {
             try (SqlSession session = SqliteBackend.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
-                session.executeSql(CHECKPOINT);
+                // Each round copies the commits made during the previous one, which leaves less for the writer.
+                for (int round = 0; round < ROUND_COUNT; round++) {
+                    session.executeSql(CHECKPOINT);
+                }
             }
         });
     }

@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -43,7 +44,9 @@ final class ApplyBenchmark {
             "price: id bigint; list_id bigint > price_list.id; product_id bigint > product.id; amount numeric(10,2);"
                     + " quantity integer; discount numeric(10,2); valid_from date; updated_at timestamp with time zone",
             "order_line: id bigint; product_id bigint > product.id",
-            "quote_line: id bigint; product_id bigint > product.id");
+            "quote_line: id bigint; product_id bigint > product.id",
+            "document: uuid uuid; name text; updated_at timestamp with time zone");
+    private static final int DOCUMENT = 7;
     private static final int PRODUCT = 3;
     private static final int PRICE = 4;
     private static final int GROUP_COUNT = 20_000;
@@ -88,7 +91,7 @@ final class ApplyBenchmark {
                 .filter(id -> !heldProducts.get(id))
                 .sorted()
                 .toArray();
-        for (int table = 0; table < SCHEMA.tables().size(); table++) {
+        for (int table = 0; table < DOCUMENT; table++) {
             addChunks(
                     table,
                     Operation.INSERT,
@@ -119,6 +122,8 @@ final class ApplyBenchmark {
         addChunks(PRICE, Operation.DELETE, IntStream.range(0, MOVED_PRICE_COUNT));
         addChunks(PRODUCT, Operation.DELETE, IntStream.of(newProducts));
         measureStep("lose", () -> deliverChunks(chunks, rowCount));
+        addChunks(DOCUMENT, Operation.INSERT, IntStream.range(0, PRODUCT_COUNT));
+        measureStep("uuid", () -> deliverChunks(chunks, rowCount));
     }
 
     private void measureLiveDeliveries() {
@@ -200,6 +205,7 @@ final class ApplyBenchmark {
                 case "product_id" ->
                     row.addLong(
                             getProductId(table == PRICE ? id : MOVED_PRICE_COUNT + random.nextInt(HELD_PRICE_COUNT)));
+                case "uuid" -> row.addString(new UUID(random.nextLong(), random.nextLong()).toString());
                 case "sku" -> row.addString(Long.toHexString(random.nextLong(1L << 44)));
                 case "name" -> row.addString("Item model " + Long.toHexString(random.nextLong()));
                 case "quantity" -> row.addLong(random.nextInt(100));

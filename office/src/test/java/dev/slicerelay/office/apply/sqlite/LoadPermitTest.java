@@ -1,0 +1,67 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadPermitTest {
+    private static final int LARGE_ROW_COUNT = 1_000_000;
+    private static final int LOCKED_EXIT_STATUS = 3;
+
+    @Test
+    void largeInsertWaitsForThePermitAndSmallOneDoesNot(@TempDir Path directory) {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        holder.admitRows(LARGE_ROW_COUNT);
+
+        waiter.admitRows(1);
+        CompletableFuture<Void> admission = CompletableFuture.runAsync(() -> waiter.admitRows(LARGE_ROW_COUNT));
+        assertThat(admission).failsWithin(Duration.ofMillis(300));
+
+        holder.releasePermit();
+        assertThat(admission).succeedsWithin(Duration.ofMinutes(1));
+        waiter.releasePermit();
+    }
+
+    @Test
+    void permitExcludesAnotherProcess(@TempDir Path directory) throws IOException, InterruptedException {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        ProcessBuilder probe = new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                LoadPermitTest.class.getName(),
+                directory.resolve("lock").toString());
+
+        holder.admitRows(LARGE_ROW_COUNT);
+        assertThat(probe.start().waitFor()).isEqualTo(LOCKED_EXIT_STATUS);
+        holder.releasePermit();
+        assertThat(probe.start().waitFor()).isZero();
+    }
+
+    static void main(String[] arguments) throws IOException {
+        try (FileChannel channel = FileChannel.open(Path.of(arguments[0]), StandardOpenOption.WRITE)) {
+            System.exit(channel.tryLock() == null ? LOCKED_EXIT_STATUS : 0);
+        }
+    }
+
+    @Test
+    void stalledHolderDelaysOthersOnlyUntilTheTimeout(@TempDir Path directory) {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofMillis(100));
+        holder.admitRows(LARGE_ROW_COUNT);
+
+        assertThat(CompletableFuture.runAsync(() -> waiter.admitRows(LARGE_ROW_COUNT)))
+                .succeedsWithin(Duration.ofMinutes(1));
+
+        holder.releasePermit();
+        waiter.releasePermit();
+    }
+}
