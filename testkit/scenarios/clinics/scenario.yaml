@@ -76,7 +76,26 @@ transactions:
       WHEN NOT MATCHED THEN INSERT VALUES (request.chart, request.clinic, pick_value('infinity', '2020-01-01', '12020-01-01', '2021-01-01 BC', NULL)::date)
   - name: reissue a claim
     sql: UPDATE billing.claim SET id = gen_random_uuid(), amount = random() * 100 WHERE chart = (SELECT pick_chart())
+  - name: write as an unprivileged role with an empty search path
+    sql: |
+      SET LOCAL ROLE clerk;
+      SET LOCAL search_path = '';
+      UPDATE billing.claim SET rowid = rowid + 1 WHERE random() < 0.02;
+      RESET search_path;
+      RESET ROLE
 steps:
+  - name: migrate values through a temporary column
+    sql: |
+      ALTER TABLE billing.claim ADD COLUMN new_amount numeric;
+      UPDATE billing.claim SET new_amount = amount / 1.95583;
+      UPDATE billing.claim SET amount = new_amount;
+      ALTER TABLE billing.claim DROP COLUMN new_amount
+  - name: write duplicates while a primary key is dropped
+    sql: |
+      ALTER TABLE billing.claim DROP CONSTRAINT claim_pkey;
+      INSERT INTO billing.claim SELECT id, chart, visit, -1, amount, submitted_to FROM billing.claim;
+      DELETE FROM billing.claim WHERE rowid = -1;
+      ALTER TABLE billing.claim ADD PRIMARY KEY (id)
   - name: add a column with a volatile default
     sql: ALTER TABLE "Front Desk"."Patient" ADD COLUMN "Portal; --$$ %s" uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE
   - name: add a NOT VALID foreign key

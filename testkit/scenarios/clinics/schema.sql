@@ -72,3 +72,7 @@ CREATE FUNCTION pick_text() RETURNS text LANGUAGE sql AS $$
 $$;
 CREATE FUNCTION generate_chart() RETURNS text LANGUAGE sql
     AS $$ SELECT pick_text() || pick_value('', '1', '1 ', 'a', 'A', '2', '3', '4') $$;
+
+CREATE ROLE clerk;
+GRANT USAGE ON SCHEMA billing TO clerk;
+GRANT SELECT, UPDATE ON billing.claim TO clerk;

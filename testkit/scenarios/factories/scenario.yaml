@@ -67,6 +67,17 @@ transactions:
               pick_value('{}', '{1,NULL}')::integer[], pick_factory(), pick_integer(100))
       ON CONFLICT (serial, period, channels) DO UPDATE SET period = excluded.period, factory_id = excluded.factory_id
 steps:
+  - name: add an attribute to a composite type
+    sql: ALTER TYPE dimensions ADD ATTRIBUTE depth numeric
+  - name: drop attributes of a composite type and add one again
+    sql: ALTER TYPE dimensions DROP ATTRIBUTE depth, DROP ATTRIBUTE unit, ADD ATTRIBUTE unit text
+  - name: swap two enum labels around a write
+    sql: |
+      LOCK part;
+      ALTER TYPE lifecycle RENAME VALUE 'draft' TO 'swap';
+      UPDATE part SET size = ROW(revision, 'mm') WHERE random() < 0.5;
+      ALTER TYPE lifecycle RENAME VALUE 'obsolete' TO 'draft';
+      ALTER TYPE lifecycle RENAME VALUE 'swap' TO 'obsolete'
   - name: reference a new table
     sql: |
       CREATE TABLE supplier (id integer PRIMARY KEY, parent_id integer REFERENCES supplier, state lifecycle);

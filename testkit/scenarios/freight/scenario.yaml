@@ -85,7 +85,31 @@ transactions:
       SET LOCAL session_replication_role = replica;
       UPDATE scan SET weight = pick_integer(1, 100) WHERE random() < 0.02;
       SET LOCAL session_replication_role = origin
+  - name: update dates under another DateStyle
+    sql: |
+      DO $$ BEGIN
+          SET LOCAL DateStyle = 'German, DMY';
+          UPDATE shipment SET sails_on = DATE '2006-01-01' + pick_integer(0, 30) WHERE random() < 0.02;
+          SET LOCAL DateStyle = 'ISO, MDY';
+      END $$
 steps:
+  - name: detach, modify and attach a partition in one transaction
+    sql: |
+      LOCK shipment, scan;
+      ALTER TABLE scan DETACH PARTITION scan_2007;
+      UPDATE scan_2007 SET weight = pick_integer(1, 100);
+      ALTER TABLE scan ATTACH PARTITION scan_2007 FOR VALUES FROM (2007) TO (2008)
+  - name: purge rows through a partition that is created and dropped in one transaction
+    sql: |
+      LOCK shipment, scan;
+      CREATE TABLE scan_purge PARTITION OF scan FOR VALUES FROM (1999) TO (2000);
+      UPDATE scan SET year = 1999 WHERE id % 4 = 0;
+      DROP TABLE scan_purge
+  - name: retype a column and restore its type in one transaction
+    sql: |
+      ALTER TABLE tariff_band ALTER price TYPE bigint;
+      UPDATE tariff_band SET price = price / 2 WHERE max_weight = 0;
+      ALTER TABLE tariff_band ALTER price TYPE numeric(15, 4)
   - name: detach a partition
     sql: ALTER TABLE scan DETACH PARTITION archive.scan_2005
   - name: attach a loaded partition and write to it
