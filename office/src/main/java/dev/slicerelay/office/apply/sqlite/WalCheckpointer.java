@@ -55,6 +55,10 @@ public final class WalCheckpointer implements AutoCloseable {
         if (pass == null || isLargeCommit) {
             maxFrameCount = 2 * size + thresholdFrameCount;
         }
+        if (isLargeCommit && pass != null && pass.end().isDone()) {
+            // The remainder is now too large for the writer to copy.
+            pass = null;
+        }
         frameCount = size;
         if (frameCount < thresholdFrameCount) {
             // Offices with equal write rates on one disk would otherwise checkpoint together.
