@@ -34,7 +34,7 @@ class BenchmarkTest {
         JsonNode lastMove = result.at("/scenarios/reassignment/moves/1");
         assertThat(lastMove.at("/gainers/rowWriteCount").asLong()).isGreaterThan(8 * 3000);
         assertThat(lastMove.at("/losers/rowWriteCount").asLong()).isGreaterThan(2 * 3000);
-        assertThat(lastMove.at("/floors/bare/rowWriteCount").asLong()).isGreaterThan(10 * 3000);
+        assertThat(lastMove.at("/floors/reindexing/rowWriteCount").asLong()).isGreaterThan(10 * 3000);
     }
 
     @Test

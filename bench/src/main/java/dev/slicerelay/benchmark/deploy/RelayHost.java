@@ -55,16 +55,21 @@ public final class RelayHost {
         process = product.startNode(new RelayProcess(
                 product.getLauncher(), sourceRoute, address, dataDirectory, product.getLogDirectory(), arguments));
         Polling.waitUntil("relay " + address + " is ready", Product.TIMEOUT, this::isReady);
+        FileTrees.writeText(product.getLogDirectory().resolve(getProcess().getName() + ".metrics"), readMetrics());
     }
 
     /** Returns the number of offices connected to this relay. */
     public int countOffices() {
+        return readMetrics()
+                .lines()
+                .filter(line -> line.matches("slicerelay_relay_sessions[ {].*"))
+                .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    private String readMetrics() {
         try (InputStream metrics = openPage("/metrics")) {
-            return new String(metrics.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> line.matches("slicerelay_relay_sessions[ {].*"))
-                    .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                    .sum();
+            return new String(metrics.readAllBytes(), UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -158,7 +158,7 @@ final class CostScenarios {
         };
     }
 
-    /** Times one relay from process start to readiness: after a shutdown, after a kill, and with an empty disk. */
+    /** Times one relay from process start to readiness: after a shutdown and after a kill. */
     static Scenario.Evaluation runRelayRestart(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
         ObjectNode figures = Figures.createObject();
@@ -168,11 +168,6 @@ final class CostScenarios {
         figures.put("afterKillSeconds", Figures.measureSeconds(relay::startRelay));
         relay.getProcess().kill();
         figures.put("dataDirectoryByteCount", FileTrees.countBytes(relay.getDataDirectory()));
-        FileTrees.deleteTree(relay.getDataDirectory());
-        double buildSeconds = Figures.measureSeconds(relay::startRelay);
-        figures.put("coldBuildSeconds", buildSeconds);
-        figures.put(
-                "coldBuildSourceRowsPerSecond", Math.round(workload.getDataset().getTotalRowCount() / buildSeconds));
         return _ -> figures;
     }
 }

@@ -36,6 +36,9 @@ public final class Workload implements AutoCloseable {
     private static final int FULL_MOVE_PRICE_COUNT = 300_000;
     private static final int BULK_TRANSACTION_ROW_COUNT = 1000;
 
+    /** A prime. A transaction that updated whole pages would leave PostgreSQL no room for heap-only updates. */
+    private static final long BULK_ID_STRIDE = 1_000_003;
+
     private final Options options;
     private final Dataset dataset;
     private final Product product;
@@ -176,7 +179,7 @@ public final class Workload implements AutoCloseable {
             try (Connection connection = PeakLoad.openClient(source)) {
                 for (long first; (first = nextRecord.getAndAdd(BULK_TRANSACTION_ROW_COUNT)) < recordCount; ) {
                     long[] ids = LongStream.range(first, Math.min(recordCount, first + BULK_TRANSACTION_ROW_COUNT))
-                            .map(index -> lists.getFirst().firstPriceId() + index % priceCount)
+                            .map(index -> lists.getFirst().firstPriceId() + index * BULK_ID_STRIDE % priceCount)
                             .toArray();
                     Transaction.createPriceUpdate(lists.getFirst(), ids).executeOn(connection);
                 }
