@@ -20,6 +20,9 @@ public final class SetMultisets {
     private static final int MAX_PACKED_COUNT = Integer.MAX_VALUE / SetStore.FIRST_STORED_SET;
     private static final int MAX_LIST_LENGTH = 255;
 
+    /** A union pays a cache miss for each stored set of a list, and none for a set of one office. */
+    private static final int MAX_LISTED_STORED_SETS = 40;
+
     private final SetStore sets;
     private final BlockHeap heap;
     private final SlotCounters counters;
@@ -57,7 +60,7 @@ public final class SetMultisets {
         int oldSizeClass = getSizeClass();
         removeEntry(removedSet);
         addEntry(addedSet);
-        if (length > getMaxListLength() || getSizeClass() != oldSizeClass) {
+        if (needsCounters() || getSizeClass() != oldSizeClass) {
             return false;
         }
         int newHandle = writeList(handle);
@@ -132,6 +135,14 @@ public final class SetMultisets {
         }
     }
 
+    private boolean needsCounters() {
+        int storedCount = 0;
+        for (int index = 0; length > MAX_LISTED_STORED_SETS && index < length; index++) {
+            storedCount += entries[index] >= SetStore.FIRST_STORED_SET ? 1 : 0;
+        }
+        return length > getMaxListLength() || storedCount > MAX_LISTED_STORED_SETS;
+    }
+
     /** Returns the length at which a list is about as large as the smallest useful counters. */
     private int getMaxListLength() {
         return Math.clamp(6L * sets.getWordCount(), 15, MAX_LIST_LENGTH);
@@ -156,7 +167,7 @@ public final class SetMultisets {
 
     private int writeList(int oldHandle) {
         boolean isPacked = isPackable();
-        boolean isList = length > 0 && !isPacked && length <= getMaxListLength();
+        boolean isList = length > 0 && !isPacked && !needsCounters();
         int byteCount = (1 + length) * Integer.BYTES;
         int block = oldHandle;
         if (block > 0) {
