@@ -79,6 +79,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void beginRebuild(Definition definition) {
+        hub.detachLedger("the relay is rebuilding its store from the source");
         close();
         loadedRowCount.reset();
         blockedReason = "";

@@ -1,6 +1,8 @@
 package dev.slicerelay.transport;
 
+import dev.slicerelay.protocol.Message;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.concurrent.Future;
@@ -23,12 +25,26 @@ final class PendingConnections {
     /** Adds a new connection. At the limit the oldest is closed, so idle connections cannot exclude new offices. */
     synchronized void addConnection(Channel channel) {
         timeouts.put(
-                channel, channel.eventLoop().schedule(() -> channel.close(), timeout.toNanos(), TimeUnit.NANOSECONDS));
+                channel,
+                channel.eventLoop().schedule(() -> expireConnection(channel), timeout.toNanos(), TimeUnit.NANOSECONDS));
         channel.closeFuture().addListener(_ -> removeConnection(channel));
         if (timeouts.size() > maxCount) {
             Channel oldest = timeouts.sequencedKeySet().getFirst();
             removeConnection(oldest);
             oldest.close();
+        }
+    }
+
+    private void expireConnection(Channel channel) {
+        // A real office gets here if either machine is overloaded, and its log should name the cause.
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null && tls.handshakeFuture().isSuccess()) {
+            new ChannelLink(channel)
+                    .rejectConnection(
+                            Message.Rejection.Reason.UNAVAILABLE,
+                            "authentication did not finish within " + timeout.toSeconds() + " s");
+        } else {
+            channel.close();
         }
     }
 

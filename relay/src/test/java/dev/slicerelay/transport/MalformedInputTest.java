@@ -6,7 +6,6 @@ import static dev.slicerelay.transport.ServerFixture.assertRejected;
 import static dev.slicerelay.transport.ServerFixture.assertSessionOpen;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
@@ -118,8 +117,8 @@ class MalformedInputTest {
 
         assertClosed(silent);
         assertClosed(partialHandshake);
-        assertThatThrownBy(() -> noHello.pollMessage(TIMEOUT_MILLIS)).isInstanceOf(IOException.class);
-        assertThatThrownBy(() -> partialHello.pollMessage(TIMEOUT_MILLIS)).isInstanceOf(IOException.class);
+        assertThat(assertRejected(noHello, Reason.UNAVAILABLE)).contains("within 5 s");
+        assertThat(assertRejected(partialHello, Reason.UNAVAILABLE)).contains("within 5 s");
     }
 
     @Test

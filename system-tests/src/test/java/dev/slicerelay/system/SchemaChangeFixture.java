@@ -73,7 +73,7 @@ final class SchemaChangeFixture implements AfterEachCallback {
     /** Installs {@code rules}, starts the nodes and waits for the first loads. */
     void startCluster(String rules, int relayCount) {
         // A relay ends its sessions while it rebuilds or switches to another schema.
-        base.allowWarning("will retry: (the relay has closed its store|the schema has changed)");
+        base.allowWarning("will retry: (the relay is rebuilding its store|the schema has changed)");
         installRules(rules);
         for (int index = 0; index < relayCount; index++) {
             cluster.startRelay();
