@@ -191,7 +191,14 @@ public final class ChangeFeed implements AutoCloseable {
             LOG.info("Retrying, because {}", message);
             return RECONNECT_DELAY;
         }
-        if (!message.equals(lastBlockedReason)) {
+        if (failure instanceof SQLException error && Retries.isLockUnavailable(error)) {
+            // This is routine during a migration.
+            if (!repeated) {
+                LOG.info(
+                        "Waiting for a source transaction to release a table lock: {}",
+                        message.replaceFirst("^ERROR: ", ""));
+            }
+        } else if (!message.equals(lastBlockedReason)) {
             lastBlockedReason = message;
             LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
         }

@@ -52,6 +52,10 @@ final class Retries {
         return LOST_RACE_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
+    static boolean isLockUnavailable(SQLException error) {
+        return "55P03".equals(error.getSQLState());
+    }
+
     static boolean isConflict(SQLException error) {
         return CONFLICT_STATES.contains(String.valueOf(error.getSQLState()));
     }

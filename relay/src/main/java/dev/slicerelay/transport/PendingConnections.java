@@ -4,7 +4,7 @@ import dev.slicerelay.protocol.Message;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -14,8 +14,8 @@ final class PendingConnections {
     private final int maxCount;
     private final Duration timeout;
 
-    /** The timeout task of each connection, oldest first. Guarded by this. */
-    private final LinkedHashMap<Channel, Future<?>> timeouts = new LinkedHashMap<>();
+    /** The timeout task of each connection, oldest first: channel ids rise in the order of accept. Guarded by this. */
+    private final TreeMap<Channel, Future<?>> timeouts = new TreeMap<>();
 
     PendingConnections(int maxCount, Duration timeout) {
         this.maxCount = maxCount;
