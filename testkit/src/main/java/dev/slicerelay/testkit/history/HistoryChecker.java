@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Checks that each state that an {@link OfficeObserver} saw is the office's slice after one recorded commit, and that
@@ -25,6 +26,7 @@ import java.util.Map;
  */
 public final class HistoryChecker {
     private static final int MAX_DESCRIBED_VIOLATIONS = 1;
+    private static final Pattern CORRUPTION_ERROR = Pattern.compile("error .*SQLITE_(CORRUPT|NOTADB)");
 
     private final String officeId;
     private final SliceHistory history;
@@ -65,6 +67,10 @@ public final class HistoryChecker {
             checkState(new StateDigest(Long.parseLong(fields[1]), Long.parseLong(fields[2])), fields[3]);
         } else if (line.equals(OfficeObserver.RESTORED)) {
             earliestStates = List.of(CommittedState.INITIAL);
+        } else if (CORRUPTION_ERROR.matcher(line).lookingAt()) {
+            if (++violationCount <= MAX_DESCRIBED_VIOLATIONS) {
+                violations.add("A reader found the database of office " + officeId + " corrupt: " + line);
+            }
         } else {
             observedRows.applyLine(line);
         }

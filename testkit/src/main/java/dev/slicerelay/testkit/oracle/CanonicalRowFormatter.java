@@ -122,9 +122,11 @@ public final class CanonicalRowFormatter {
             case null -> "NULL";
             case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
             case BigDecimal decimal -> decimal.stripTrailingZeros().toPlainString();
-            // The smallest reals have several shortest forms, such as 1e-45 and 1.4e-45.
+            // The smallest reals have several shortest forms, of one or two digits, such as 1e-45 and 1.4e-45.
             case Double number
-            when number.floatValue() != 0 && Math.abs(number) < 1e-42 -> Float.toString(number.floatValue());
+            when number.floatValue() != 0
+                    && Math.abs(number) < 1e-42
+                    && BigDecimal.valueOf(number).precision() <= 2 -> Float.toString(number.floatValue());
             case Double number when Double.isFinite(number) -> formatValue(BigDecimal.valueOf(number));
             case String text
             when text.endsWith("0") && PADDED_DECIMAL.matcher(text).matches() ->

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.Queries;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,6 +64,14 @@ class HistoryCheckerTest {
                 .singleElement()
                 .asString()
                 .contains("went backwards");
+    }
+
+    @Test
+    void rejectsCorruptDatabase() throws IOException {
+        Files.writeString(Path.of(office.getTarget()), "x".repeat(4096));
+        startObserver().close();
+
+        assertThat(checkStates()).singleElement().asString().contains("corrupt");
     }
 
     @Test

@@ -84,6 +84,14 @@ class SliceOracleTest {
     }
 
     @Test
+    void reportsTinyDoubleRoundedToReal() {
+        source.execute("ALTER TABLE invoice ADD tiny double precision DEFAULT 1.2345e-45");
+        office.execute("ALTER TABLE invoice ADD tiny DEFAULT 1.4e-45");
+
+        assertThat(oracle.compareOffice("1", office).differences()).hasSize(2);
+    }
+
+    @Test
     void expectsEmptySliceForUnknownOffice() {
         assertThat(oracle.compareOffice("9", office).expectedRowCount()).isZero();
     }
