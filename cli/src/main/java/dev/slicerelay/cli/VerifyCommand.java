@@ -34,7 +34,7 @@ final class VerifyCommand extends SourceCommand {
             description = "An office to verify. Repeatable. Default: all connected offices.")
     private List<String> officeIds = new ArrayList<>();
 
-    @Option(names = "--repair", description = "Correct the rows that differ.")
+    @Option(names = "--repair", description = "Wait until the rows that differ are corrected, and then exit with 0.")
     private boolean repair;
 
     private enum Verdict {
@@ -50,6 +50,7 @@ final class VerifyCommand extends SourceCommand {
             String office,
             Verdict result,
             long rowCount,
+            long exceptionCount,
             long differenceCount,
             List<RowDifference> differences,
             String error) {}
@@ -65,7 +66,7 @@ final class VerifyCommand extends SourceCommand {
         List<OfficeResult> results = new ArrayList<>();
         try (Progress progress = startProgress("Verifying " + Formats.formatCount(selectedIds.size(), "office"))) {
             selectedIds.stream()
-                    .gather(Gatherers.mapConcurrent(CONCURRENT_OFFICE_COUNT, id -> verifyOffice(relays, id)))
+                    .gather(Gatherers.mapConcurrent(CONCURRENT_OFFICE_COUNT, id -> verifyOffice(relays, fleet, id)))
                     .forEachOrdered(result -> {
                         results.add(result);
                         progress.setActivity("Verified " + results.size() + " of " + selectedIds.size() + " offices");
@@ -93,7 +94,7 @@ final class VerifyCommand extends SourceCommand {
                 .toList();
     }
 
-    private OfficeResult verifyOffice(RelayCommands relays, String officeId) {
+    private OfficeResult verifyOffice(RelayCommands relays, FleetStatus fleet, String officeId) {
         try {
             RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);
             Verdict verdictIfDifferent = verification.repaired() ? Verdict.REPAIRED : Verdict.DIFFERENT;
@@ -101,6 +102,10 @@ final class VerifyCommand extends SourceCommand {
                     officeId,
                     verification.differenceCount() == 0 ? Verdict.EXACT : verdictIfDifferent,
                     verification.rowCount(),
+                    fleet.offices().stream()
+                            .filter(office -> office.office().equals(officeId))
+                            .mapToLong(office -> office.parkedCount() + office.heldCount() + office.retainedCount())
+                            .sum(),
                     verification.differenceCount(),
                     verification.differences().stream()
                             .map(row -> new RowDifference(
@@ -108,7 +113,7 @@ final class VerifyCommand extends SourceCommand {
                             .toList(),
                     "");
         } catch (IOException e) {
-            return new OfficeResult(officeId, Verdict.FAILED, 0, 0, List.of(), String.valueOf(e.getMessage()));
+            return new OfficeResult(officeId, Verdict.FAILED, 0, 0, 0, List.of(), String.valueOf(e.getMessage()));
         }
     }
 
@@ -120,7 +125,7 @@ final class VerifyCommand extends SourceCommand {
                 Formats.formatCount(office.differenceCount(), "difference")
                         + (office.differences().stream().anyMatch(RowDifference::inRelay)
                                 ? "; its relay is rebuilding, so verify again when it is ready"
-                                : "; to correct the office, add --repair");
+                                : "; its relay now repairs it, and --repair waits for that");
             case FAILED -> "not verified: " + office.error();
         };
         TextTable table = new TextTable("TABLE", "KEY", "DIFFERENCE", "AT");
@@ -128,6 +133,10 @@ final class VerifyCommand extends SourceCommand {
                 .forEach(row -> table.addRow(row.table(), row.key(), row.kind(), row.inRelay() ? "relay" : "office"));
         long omittedCount = office.differenceCount() - office.differences().size();
         return Formats.escapeControls("Office " + office.office() + ": " + summary) + "\n"
+                + (office.exceptionCount() > 0
+                        ? "  except " + Formats.formatCount(office.exceptionCount(), "parked, held or retained row")
+                                + "; see: slicerelay parked list\n"
+                        : "")
                 + table.toString().indent(2)
                 + (omittedCount > 0 ? "  ... and " + Formats.formatNumber(omittedCount) + " more\n" : "");
     }

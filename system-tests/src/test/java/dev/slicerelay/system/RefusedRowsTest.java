@@ -49,6 +49,7 @@ class RefusedRowsTest {
         fixture.awaitExceptions(expected);
         assertThat(fixture.readJson("parked", "list").findValuesAsText("reason"))
                 .anyMatch(reason -> reason.contains("name is blocked"));
+        assertThat(cluster.runCommand("verify").requireSuccess()).contains("except 5 parked, held or retained rows");
 
         RelayProcess relay = cluster.getRelays().getFirst();
         fixture.allowWarning(FaultWarnings.LOST_RELAY);
