@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.Ports;
 import dev.slicerelay.testkit.RelayProcess;
