@@ -49,6 +49,15 @@ transactions:
     weight: 2
     sql: |
       UPDATE diagnosis SET code = pick_value(upper(code), lower(code)) WHERE code = (SELECT pick_diagnosis());
+  - name: take over the supervisor's login, so that a user references itself
+    weight: 2
+    sql: |
+      DO $$ DECLARE successor record; BEGIN
+          SELECT * INTO successor FROM "user" WHERE supervisor <> login ORDER BY random() LIMIT 1;
+          UPDATE "user" SET login = 'swap' WHERE login = successor.supervisor;
+          UPDATE "user" SET login = successor.supervisor, supervisor = successor.supervisor WHERE id = successor.id;
+          UPDATE "user" SET login = successor.login WHERE login = 'swap';
+      END $$
   - name: reassign a user
     weight: 2
     sql: |
