@@ -4,11 +4,11 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
-import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession.RowMapper;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,12 +38,17 @@ public final class BoundSchema {
     private final Set<TableName> tablesWithUncheckedKeys = new LinkedHashSet<>();
 
     /** {@code validatedLater} selects the foreign keys that are added, with validation, before the commit. */
-    public BoundSchema(Schema schema, Dialect dialect, LocalCatalog catalog, Predicate<ForeignKey> validatedLater) {
+    public BoundSchema(
+            Schema schema,
+            ValueCodec codec,
+            Function<Table, TableName> nameOf,
+            LocalCatalog catalog,
+            Predicate<ForeignKey> validatedLater) {
         this.schema = schema;
         this.catalog = catalog;
-        ValueCodec codec = dialect.getRowStatements().getCodec();
+
         for (Table table : schema.tables()) {
-            LocalTable local = catalog.getTable(dialect.getTableName(table));
+            LocalTable local = catalog.getTable(nameOf.apply(table));
             tables.add(new BoundTable(schema, tables.size(), local, codec));
             List<String> key = SqlText.getColumnNames(table, table.keyColumns());
             if (!local.hasUniqueIndex(key)) {
@@ -53,6 +59,10 @@ public final class BoundSchema {
         for (Reference reference : Reference.listReferences(schema)) {
             boolean declared = bindReference(reference, codec);
             ForeignKey key = reference.getForeignKey();
+            if (key.childTable() == key.parentTable() && !isKey(tables.get(key.parentTable()), key.parentColumns())) {
+                // SQLite miscounts violations when one update changes both ends of a reference.
+                tables.get(key.childTable()).requireChecks(Operation.UPDATE);
+            }
             if (!declared && !validatedLater.test(key)) {
                 tables.get(key.childTable()).requireChecks(Operation.INSERT, Operation.UPDATE);
                 tables.get(key.parentTable()).requireChecks(Operation.UPDATE, Operation.DELETE);
@@ -150,12 +160,12 @@ public final class BoundSchema {
                 parent,
                 new ChildLink(
                         reference,
-                        createLookup(
+                        ignorePadding(createLookup(
                                 SqlText.joinEach(childKey, ", ", child::getSqlColumn),
                                 child,
                                 childColumns,
                                 parent,
-                                parentColumns),
+                                parentColumns)),
                         result -> Labels.formatLabel(child.getTable(), keyDecoder.mapRow(result)),
                         createSuccessorLookup(parent, parentColumns),
                         declared.stream().allMatch(LocalForeignKey::defersDelete),
@@ -248,6 +258,21 @@ public final class BoundSchema {
                     value.kind() != own.valueColumn().kind()));
         }
         return new Lookup(outputs, searched.getSqlName(), matches, false);
+    }
+
+    /** A varchar that references a character(n) may have trailing spaces that the comparison ignores. */
+    private static Lookup ignorePadding(Lookup children) {
+        List<Lookup.Match> matches = children.matches().stream()
+                .map(match -> match.normalized() && match.valueColumn().kind() == ValueKind.PADDED_TEXT
+                        ? new Lookup.Match(
+                                "rtrim(" + match.expression() + ")",
+                                match.castType(),
+                                match.valueIndex(),
+                                match.valueColumn(),
+                                true)
+                        : match)
+                .toList();
+        return new Lookup(children.outputs(), children.from(), matches, children.locking());
     }
 
     private static @Nullable Lookup createSuccessorLookup(BoundTable table, List<Integer> columns) {

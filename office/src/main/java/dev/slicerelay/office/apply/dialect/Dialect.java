@@ -77,6 +77,9 @@ public interface Dialect extends AutoCloseable {
     /** Announces that the next transaction inserts many rows and migrates no table. It affects only speed. */
     default void prepareLoad() throws SQLException {}
 
+    /** Makes the commit fail if the transaction, which has just begun, adds orphans while foreign keys are suspended. */
+    default void scanForOrphansAtCommit() throws SQLException {}
+
     /** Defers every foreign key that can be deferred until the end of the transaction. */
     void deferForeignKeys() throws SQLException;
 

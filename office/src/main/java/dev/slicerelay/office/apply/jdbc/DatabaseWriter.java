@@ -200,7 +200,10 @@ final class DatabaseWriter implements AutoCloseable {
                 if (mode == ApplyMode.BULK || (mode == ApplyMode.DIRECT && storedSchema == null)) {
                     dialect.prepareLoad();
                 }
-                dialect.beginTransaction(migrating || mode == ApplyMode.BULK);
+                dialect.beginTransaction(migrating || mode == ApplyMode.BULK || mode == ApplyMode.SCANNED);
+                if (mode == ApplyMode.SCANNED) {
+                    dialect.scanForOrphansAtCommit();
+                }
                 if (dialect.canMaskViolations()) {
                     pollExternalWrites();
                     mode = mode == ApplyMode.DIRECT && storedSchema != null && drift.mayHaveOrphans()

@@ -107,7 +107,8 @@ public final class Migration {
         createIndexes(hasChangedCatalog() ? dialect.readCatalog() : catalog, table -> !createdTables.get(table));
         return new BoundSchema(
                 schema,
-                dialect,
+                dialect.getRowStatements().getCodec(),
+                dialect::getTableName,
                 hasChangedCatalog() ? dialect.readCatalog() : catalog,
                 key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
     }

@@ -11,14 +11,20 @@ public enum ApplyMode {
     /** References are checked before each write, and savepoints isolate refused rows. */
     CHECKED,
     /** As {@link #CHECKED}, and local constraints that would fail the whole transaction fail one statement instead. */
-    IMMEDIATE;
+    IMMEDIATE,
+    /**
+     * As {@link #IMMEDIATE}, and a scan for orphans replaces SQLite's count of deferred violations. That count can stay
+     * above zero with no orphan left, when rows of one table swap the values by which they reference each other.
+     */
+    SCANNED;
 
     @Nullable
     public ApplyMode getFallback() {
         return switch (this) {
             case BULK, DIRECT -> CHECKED;
             case CHECKED -> IMMEDIATE;
-            case IMMEDIATE -> null;
+            case IMMEDIATE -> SCANNED;
+            case SCANNED -> null;
         };
     }
 }

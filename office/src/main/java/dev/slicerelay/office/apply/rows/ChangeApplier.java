@@ -65,7 +65,10 @@ public final class ChangeApplier {
         this.mode = mode;
         this.indexNewTables = indexNewTables;
         writer = new ChangeWriter(
-                dialect, mode == ApplyMode.IMMEDIATE ? dialect.makeLocalConstraintsImmediate(schema) : () -> {});
+                dialect,
+                mode == ApplyMode.IMMEDIATE || mode == ApplyMode.SCANNED
+                        ? dialect.makeLocalConstraintsImmediate(schema)
+                        : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
     }
 

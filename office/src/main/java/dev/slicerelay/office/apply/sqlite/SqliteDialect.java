@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SqliteDialect implements Dialect {
     private final @Nullable WalCheckpointer checkpointer;
     private final LoadPermit permit = new LoadPermit();
     private boolean temporaryDataInMemory;
+    private OptionalLong maxOrphanCount = OptionalLong.empty();
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
     private List<Trigger> triggersToRestore = List.of();
@@ -159,12 +161,22 @@ public final class SqliteDialect implements Dialect {
         }
         triggersToRestore = List.of();
         rowStatements.setAlwaysAborting(false);
+        maxOrphanCount = OptionalLong.empty();
         session.executeUpdate("BEGIN IMMEDIATE");
         if (temporaryDataInMemory) {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
             session.executeSql("PRAGMA temp_store = FILE");
             temporaryDataInMemory = false;
         }
+    }
+
+    @Override
+    public void scanForOrphansAtCommit() throws SQLException {
+        maxOrphanCount = OptionalLong.of(countAllOrphans());
+    }
+
+    private long countAllOrphans() throws SQLException {
+        return session.queryLong("SELECT count(*) FROM pragma_foreign_key_check");
     }
 
     @Override
@@ -213,6 +225,9 @@ public final class SqliteDialect implements Dialect {
 
     @Override
     public void commitTransaction() throws SQLException {
+        if (maxOrphanCount.isPresent() && countAllOrphans() > maxOrphanCount.getAsLong()) {
+            throw new RejectedWriteException("FOREIGN KEY constraint failed");
+        }
         recreateTriggers(triggersToRestore, UnaryOperator.identity());
         permit.releasePermit();
         session.executeUpdate("COMMIT");

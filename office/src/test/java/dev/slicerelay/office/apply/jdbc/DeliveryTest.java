@@ -11,7 +11,11 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +111,27 @@ class DeliveryTest extends OfficeTestBase {
                 .containsExactly("b|s1", "a|s2");
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(4);
         assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void permutesValuesByWhichRowsReferenceEachOther() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("person: id integer; login text unique; boss text > person.login"));
+        office.deliverChanges("+person|1|b|a", "+person|2|c|c", "+person|3|a|null");
+        List<String> rows = List.of("person|1|a|a", "person|2|c|a", "person|3|b|b");
+        List<String> logins = new ArrayList<>(List.of("a", "b", "c", "d"));
+        RandomGenerator random = new SplittableRandom(1);
+
+        for (int step = 0; step < 150; step++) {
+            office.deliverChanges(rows.stream().map(row -> "~" + row).toList());
+
+            assertThat(office.queryRows("SELECT 'person', * FROM person ORDER BY id"))
+                    .isEqualTo(rows);
+            Collections.shuffle(logins, random);
+            rows = IntStream.range(0, 3)
+                    .mapToObj(index -> "person|" + (index + 1) + "|" + logins.get(index) + "|"
+                            + (random.nextInt(4) == 0 ? "null" : logins.get(random.nextInt(3))))
+                    .toList();
+        }
     }
 
     @Test

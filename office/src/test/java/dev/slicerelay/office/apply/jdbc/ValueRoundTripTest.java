@@ -59,6 +59,17 @@ class ValueRoundTripTest extends OfficeTestBase {
     }
 
     @Test
+    void retainsPaddedKeyThatAVarcharReferencesWithTrailingSpace() {
+        office.setSchema(TestSchemas.parseSchema(
+                "padded: id character(5)", "child: id bigint; code character varying(8) > padded.id"));
+        office.deliverChanges("+padded|a    ", "+child|1|a ");
+
+        office.deliverChanges("-padded|a    ");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED padded|a    ");
+    }
+
+    @Test
     void followsForeignKeysBetweenDifferentTypes() {
         office.setSchema(
                 TestSchemas.parseSchema(
