@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkCodec {
     public static final int MAX_ROW_COUNT = 4096;
 
-    /** The limit of a decoded payload, and therefore of one row. */
+    /** The largest row image. An office needs many times as much heap to store it in PostgreSQL. */
+    public static final int MAX_ROW_BYTES = 128 * 1024 * 1024;
+
+    /** The limit of a decoded payload. */
     public static final int MAX_DECODED_BYTES = 256 * 1024 * 1024;
 
     static final int HAS_NULLS = 1;

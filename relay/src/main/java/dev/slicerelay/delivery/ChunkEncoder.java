@@ -59,7 +59,12 @@ final class ChunkEncoder {
 
     Chunk encodeEntries(RowGroup group, List<RowGroup.Entry> entries) {
         List<byte[]> images = new ArrayList<>(entries.size());
-        entries.forEach(entry -> images.add(entry.image()));
+        for (RowGroup.Entry entry : entries) {
+            if (entry.image().length > ChunkCodec.MAX_ROW_BYTES) {
+                throw new RowTooLargeException(ledger.getSchema().getTable(group.table()), entry.image());
+            }
+            images.add(entry.image());
+        }
         BitSet changedColumns =
                 group.operation() == Operation.UPDATE ? findChangedColumns(group.table(), entries) : null;
         return ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), changedColumns, images);

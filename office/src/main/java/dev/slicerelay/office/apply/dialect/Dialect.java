@@ -38,6 +38,9 @@ public interface Dialect extends AutoCloseable {
 
     boolean hasStateTable() throws SQLException;
 
+    /** Returns whether a text column can store every character. */
+    boolean hasUnicodeEncoding() throws SQLException;
+
     LocalCatalog readCatalog() throws SQLException;
 
     /** Returns a number that changes at least whenever a table or foreign key is added or dropped. */

@@ -65,6 +65,11 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public boolean hasUnicodeEncoding() throws SQLException {
+        return "UTF8".equals(session.getConnection().unwrap(PGConnection.class).getParameterStatus("server_encoding"));
+    }
+
+    @Override
     public LocalCatalog readCatalog() throws SQLException {
         return new LocalCatalog(session, "postgres", Comparator.naturalOrder());
     }

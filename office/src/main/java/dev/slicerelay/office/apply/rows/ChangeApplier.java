@@ -11,6 +11,7 @@ import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.BatchSizer;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.protocol.ChunkCodec;
@@ -18,7 +19,9 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,7 @@ public final class ChangeApplier {
     private final ApplyMode mode;
     private final ChangeWriter writer;
     private final ReferenceChecker checker;
+    private final Map<Integer, BatchSizer> batchSizers = new HashMap<>();
     private final SqlSession.SqlAction indexNewTables;
     private @Nullable BulkLoad bulkLoad;
     /** The cycle whose inserts and updates are arriving, or -1. */
@@ -223,6 +227,20 @@ public final class ChangeApplier {
             }
             return;
         }
+        BatchSizer sizer = batchSizers.computeIfAbsent(table.getIndex(), _ -> new BatchSizer());
+        for (int start = 0; start < changes.size(); ) {
+            List<Change> batch = changes.subList(start, Math.min(start + sizer.getRowCount(), changes.size()));
+            applyBatch(table, batch);
+            sizer.recordBatch(batch.stream()
+                    .mapToInt(change -> change.storedImage == null ? 0 : change.storedImage.length)
+                    .max()
+                    .orElseThrow());
+            batch.forEach(change -> change.storedImage = null);
+            start += batch.size();
+        }
+    }
+
+    private void applyBatch(BoundTable table, List<Change> changes) throws SQLException {
         writer.readStoredImages(table, changes);
         if (changes.stream().anyMatch(change -> change.storedImage != null && change.needsWrite())) {
             createPostponedIndexes();

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of one transaction, and marks those that the database refuses. */
@@ -90,27 +91,43 @@ public final class ChangeWriter {
                                             RowWriter.encodeKey(table.getTable(), table.parseImage(stored)))) {
                                 change.storedImage = stored;
                             }
-                        }));
+                        }),
+                (change, error) -> {
+                    // A data exception means that the table cannot hold the key, so there is no row to delete.
+                    if (!change.isDelete()
+                            || !String.valueOf(error.getSQLState()).startsWith("22")) {
+                        markRefused(change, error);
+                    }
+                });
     }
 
     /** Writes the changes that {@link Change#needsWrite}, and sets the blockage of each refused one. */
     void writeChanges(BoundTable table, List<Change> changes) throws SQLException {
-        isolateRefusals(Change.selectMatching(changes, Change::needsWrite), batch -> writeBatch(table, batch));
+        isolateRefusals(
+                Change.selectMatching(changes, Change::needsWrite),
+                batch -> writeBatch(table, batch),
+                this::markRefused);
     }
 
-    private void isolateRefusals(List<Change> changes, SqlConsumer<List<Change>> action) throws SQLException {
+    private void markRefused(Change change, SQLException error) {
+        change.blockage =
+                Blockage.forRefusal(dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
+    }
+
+    private void isolateRefusals(
+            List<Change> changes, SqlConsumer<List<Change>> action, BiConsumer<Change, SQLException> onRefusal)
+            throws SQLException {
         SQLException error = changes.isEmpty() ? null : tryAction(() -> action.accept(changes));
         if (error == null) {
             return;
         }
         if (changes.size() == 1) {
-            changes.getFirst().blockage = Blockage.forRefusal(
-                    dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
+            onRefusal.accept(changes.getFirst(), error);
             return;
         }
         int partSize = dialect.getRetryPartSize(changes.size());
         for (int start = 0; start < changes.size(); start += partSize) {
-            isolateRefusals(changes.subList(start, Math.min(start + partSize, changes.size())), action);
+            isolateRefusals(changes.subList(start, Math.min(start + partSize, changes.size())), action, onRefusal);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -375,7 +376,7 @@ public final class PendingChanges implements AutoCloseable {
                 .bindParameters(SELECT_CHANGE + condition, parameters)
                 .executeQuery()) {
             while (batch.size() < MAX_BATCH_ROWS && byteCount < MAX_BATCH_BYTES && result.next()) {
-                Change change = StateTables.readChange(result);
+                Change change = StateTables.readChange(result, UnaryOperator.identity());
                 byteCount += (change.image == null ? 0L : change.image.length)
                         + (change.storedImage == null ? 0L : change.storedImage.length);
                 batch.add(change);

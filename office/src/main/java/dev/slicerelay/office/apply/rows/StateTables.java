@@ -16,7 +16,11 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,20 +29,24 @@ import org.slf4j.LoggerFactory;
 public final class StateTables {
     private static final Logger LOG = LoggerFactory.getLogger(StateTables.class);
     private static final int FORMAT_VERSION = 1;
+    private static final Pattern ESCAPED_CHARACTER = Pattern.compile("[\\\\\\P{ASCII}]");
+    private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("\\\\\\+((?:0\\p{XDigit}|10)\\p{XDigit}{4})");
     private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, image, NULL, state, reason, blocker, definite FROM _slicerelay_exception";
 
     private final Dialect dialect;
     private final SqlSession session;
+    private final boolean escapesText;
     private long exceptionWriteCount;
 
     /** The state row. {@code commitCount} shows whether a commit with an unknown outcome took effect. */
     public record StoredState(Position position, long rowCount, long commitCount) {}
 
-    public StateTables(Dialect dialect) {
+    public StateTables(Dialect dialect) throws SQLException {
         this.dialect = dialect;
         session = dialect.getSession();
+        escapesText = !dialect.hasUnicodeEncoding();
     }
 
     /** Creates the tables, or checks that they belong to this office. */
@@ -137,10 +145,10 @@ public final class StateTables {
                             change.key,
                             change.image,
                             blockage.state().name(),
-                            blockage.reason(),
-                            blockage.blocker(),
+                            escapeText(blockage.reason()),
+                            escapeText(blockage.blocker()),
                             blockage.definite(),
-                            Labels.formatLabel(schema.getTable(change.table), change.key),
+                            escapeText(Labels.formatLabel(schema.getTable(change.table), change.key)),
                             change.storedImage != null)
                     .addBatch();
         }
@@ -155,12 +163,13 @@ public final class StateTables {
     }
 
     public void scanExceptions(SqlConsumer<Change> consumer) throws SQLException {
-        session.scanRows(SELECT_CHANGE, result -> consumer.accept(readChange(result)));
+        session.scanRows(SELECT_CHANGE, result -> consumer.accept(readChange(result, this::unescapeText)));
     }
 
     public void scanExceptions(int table, SqlConsumer<Change> consumer) throws SQLException {
         session.scanRows(
-                SELECT_CHANGE + " WHERE table_index = " + table, result -> consumer.accept(readChange(result)));
+                SELECT_CHANGE + " WHERE table_index = " + table,
+                result -> consumer.accept(readChange(result, this::unescapeText)));
     }
 
     public OfficeDatabase.ExceptionPage readExceptionPage(Schema schema, long cursor, int limit) throws SQLException {
@@ -177,8 +186,8 @@ public final class StateTables {
                             table.getDisplayName(),
                             Labels.formatKey(table, result.getBytes(3)),
                             state,
-                            result.getString(5),
-                            state == State.PARKED ? "" : result.getString(6),
+                            unescapeText(result.getString(5)),
+                            state == State.PARKED ? "" : unescapeText(result.getString(6)),
                             result.getBoolean(7) ? ExceptionEntry.Effect.EXTRA : upsertEffect);
                 },
                 cursor,
@@ -186,13 +195,35 @@ public final class StateTables {
         return new OfficeDatabase.ExceptionPage(entries, lastId[0], entries.size() < limit);
     }
 
+    /** A row may have been refused because the database's encoding lacks a character of its key. */
+    private String escapeText(String text) {
+        return escapesText
+                ? ESCAPED_CHARACTER
+                        .matcher(text)
+                        .replaceAll(match -> "\\\\+"
+                                + HexFormat.of().toHexDigits(match.group().codePointAt(0), 6))
+                : text;
+    }
+
+    private String unescapeText(String text) {
+        return escapesText
+                ? ESCAPE_SEQUENCE
+                        .matcher(text)
+                        .replaceAll(match ->
+                                Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(match.group(1)))))
+                : text;
+    }
+
     /** Reads id, table, key, image, stored image, state, reason, blocker and definiteness, in that order. */
-    static Change readChange(ResultSet result) throws SQLException {
+    static Change readChange(ResultSet result, UnaryOperator<String> textDecoder) throws SQLException {
         Change change = new Change(result.getInt(2), result.getBytes(3), result.getBytes(4));
         change.id = result.getInt(1);
         change.storedImage = result.getBytes(5);
         change.blockage = new Blockage(
-                State.valueOf(result.getString(6)), result.getString(7), result.getString(8), result.getBoolean(9));
+                State.valueOf(result.getString(6)),
+                textDecoder.apply(result.getString(7)),
+                textDecoder.apply(result.getString(8)),
+                result.getBoolean(9));
         return change;
     }
 }

@@ -14,7 +14,6 @@ import org.sqlite.core.CoreStatement;
 /** A JDBC connection with a bounded cache of prepared statements. Not thread-safe. */
 public final class SqlSession implements AutoCloseable {
     private static final int MAX_CACHED_STATEMENTS = 192;
-    private static final int FETCH_SIZE = 1000;
 
     private final Connection connection;
     private final LinkedHashMap<String, PreparedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
@@ -98,13 +97,29 @@ public final class SqlSession implements AutoCloseable {
     /** Streams a result of any size. */
     public void scanRows(String sql, SqlConsumer<ResultSet> consumer) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.setFetchSize(FETCH_SIZE);
+            BatchSizer sizer = new BatchSizer();
+            int unreadRowCount = sizer.getRowCount();
+            statement.setFetchSize(unreadRowCount);
             try (ResultSet result = statement.executeQuery(sql)) {
                 while (result.next()) {
                     consumer.accept(result);
+                    if (--unreadRowCount == 0) {
+                        sizer.recordBatch(countRowBytes(result));
+                        unreadRowCount = sizer.getRowCount();
+                        result.setFetchSize(unreadRowCount);
+                    }
                 }
             }
         }
+    }
+
+    private static long countRowBytes(ResultSet result) throws SQLException {
+        long byteCount = 0;
+        for (int column = result.getMetaData().getColumnCount(); column > 0; column--) {
+            byte[] value = result.getBytes(column);
+            byteCount += value == null ? 0 : value.length;
+        }
+        return byteCount;
     }
 
     /** Returns the cached statement for {@code sql} with {@code parameters} set. */

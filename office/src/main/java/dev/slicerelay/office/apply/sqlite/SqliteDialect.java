@@ -83,6 +83,11 @@ public final class SqliteDialect implements Dialect {
     }
 
     @Override
+    public boolean hasUnicodeEncoding() {
+        return true;
+    }
+
+    @Override
     public LocalCatalog readCatalog() throws SQLException {
         return new LocalCatalog(session, "sqlite", String.CASE_INSENSITIVE_ORDER);
     }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,59 @@ class PostgresOfficeTest {
 
         assertThat(office.listExceptions())
                 .containsExactly("PARKED product|70000", "PARKED product|3", "PARKED product|4");
+    }
+
+    private TestOffice openConfiguredOffice(String databaseName, String... statements) throws SQLException {
+        office.executeSql(statements);
+        return new TestOffice(
+                TestOffice.Engine.POSTGRES,
+                PostgresServer.getShared().getDatabase(databaseName).jdbcUrl());
+    }
+
+    @Test
+    void parksKeyThatTheDatabaseEncodingLacks() throws SQLException {
+        try (TestOffice latin =
+                openConfiguredOffice("latin", "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1")) {
+            latin.setSchema(TestSchemas.parseSchema("city: name text", "shop: id bigint; city text > city.name"));
+            latin.deliverChanges("+city|Łódź", "+city|Malmö", "+shop|1|Łódź", "+shop|2|Malmö");
+            latin.restartOffice();
+            latin.retryExceptions();
+            assertThat(latin.listExceptions()).containsExactly("PARKED city|Łódź", "HELD shop|1");
+            assertThat(latin.queryRows("TABLE shop")).containsExactly("2|Malmö");
+
+            latin.deliverChanges("-shop|1", "-city|Łódź");
+            assertThat(latin.listExceptions()).isEmpty();
+        }
+    }
+
+    @Test
+    void valuesDoNotDependOnDatabaseSettings() throws SQLException {
+        try (TestOffice legacy = openConfiguredOffice(
+                "legacy",
+                "CREATE DATABASE legacy",
+                "ALTER DATABASE legacy SET array_nulls = off",
+                "ALTER DATABASE legacy SET xmloption = document")) {
+            legacy.setSchema(TestSchemas.parseSchema("note: id bigint; tags text[]; body xml"));
+            legacy.deliverChanges("+note|1|{NULL}|fragment");
+            assertThat(legacy.queryRows("SELECT tags[1] IS NULL, body::text FROM note"))
+                    .containsExactly("t|fragment");
+        }
+    }
+
+    @Test
+    void checksDeletesOfLargeRowsInSmallBatches() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("scan: id bigint; body text"));
+        office.deliverChanges();
+        office.executeSql(
+                "INSERT INTO scan SELECT generate_series(1, 40), repeat('x', 300000)",
+                "CREATE TABLE note (scan_id bigint REFERENCES scan ON DELETE CASCADE)",
+                "CREATE TABLE batch (row_count bigint)",
+                "CREATE FUNCTION record_batch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO batch SELECT count(*) FROM deleted; RETURN NULL; END'",
+                "CREATE TRIGGER record_batch AFTER DELETE ON scan REFERENCING OLD TABLE deleted EXECUTE FUNCTION record_batch()");
+        office.deliverChanges(
+                IntStream.rangeClosed(1, 40).mapToObj(id -> "-scan|" + id).toList());
+        assertThat(office.queryRows("SELECT sum(row_count), max(row_count) <= 16 FROM batch"))
+                .containsExactly("40|t");
     }
 
     @Test

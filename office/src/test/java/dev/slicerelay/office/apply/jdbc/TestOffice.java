@@ -55,10 +55,18 @@ final class TestOffice implements AutoCloseable {
     private Schema schema = TestSchemas.SHOP;
 
     TestOffice(Engine engine, Path directory) throws SQLException {
+        this(
+                engine,
+                engine == Engine.SQLITE
+                        ? directory
+                                .resolve("office " + UUID.randomUUID() + ".db")
+                                .toString()
+                        : PostgresServer.getShared().createDatabase().jdbcUrl());
+    }
+
+    TestOffice(Engine engine, String target) throws SQLException {
         this.engine = engine;
-        target = engine == Engine.SQLITE
-                ? directory.resolve("office " + UUID.randomUUID() + ".db").toString()
-                : PostgresServer.getShared().createDatabase().jdbcUrl();
+        this.target = target;
         database = OfficeDatabases.open(target, "A", "source");
         application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
     }

@@ -4,11 +4,14 @@ SET IntervalStyle = 'postgres';
 SET extra_float_digits = 3;
 SET bytea_output = 'hex';
 SET lc_monetary = 'C';
+SET array_nulls = on;
+SET xmloption = 'content';
 -- A policy that hid a local row from a reference check would let a delete cascade into it.
 SET row_security = off;
 SET default_transaction_isolation = 'read committed';
 SET lock_timeout = '5s';
 SET statement_timeout = 0;
+SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('transaction_timeout', 'idle_session_timeout');
 SET idle_in_transaction_session_timeout = 0;
 -- The session of a dead office must end soon, because it holds the lock that admits the next one.
 SET tcp_keepalives_idle = 10;
