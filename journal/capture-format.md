@@ -48,3 +48,47 @@ Two clauses cost almost as much as eight, so testing replaced them. With it, wri
 
 The journal segment's name is written into the function body, and rotation replaces the function, so that writers do not
 look up the active segment. The alternative was not measured.
+
+## Contention on the journal's index
+
+On an otherwise idle virtual machine (8 AMD EPYC cores), `capture-cost` gave 66 / 70 / 76%. Variants under `pgbench`, with
+192 clients and three alternating rounds of 5 s, located the cost:
+
+| Variant | Median transactions/s | Of no trigger |
+|---|---|---|
+| No trigger | 23,910 | |
+| Empty trigger | 22,176 | 93% |
+| The product's trigger | 15,722 | 66% |
+| Without the test of settings | 16,165 | 68% |
+| Without `SECURITY DEFINER` | 15,935 | 67% |
+| Binary images, without the test | 16,162 | 68% |
+| No images and no test | 16,793 | 70% |
+| BRIN index | 18,703 | 78% |
+| No index | 18,588 | 78% |
+
+Images were the wrong guess again. In three samples of `pg_stat_activity`, 53 to 128 backends waited on `BufferContent`:
+every writer inserts into the last leaf page of the index on `xid`. BRIN avoids that, but each poll would scan the
+unsummarized pages and the whole index. A second run, of four rounds, prefixed the key with `xid` modulo a stripe count:
+
+| No trigger | 1 stripe | 1, no deduplication | 4 | 16 | 64 | 16, testing only `DateStyle` |
+|---|---|---|---|---|---|---|
+| 23,849 | 15,488 | 15,842 | 17,360 | 17,389 | 18,105 | 17,227 |
+
+The product uses 16, since a read costs one index scan per stripe. `capture-cost` then gave 70 / 73 / 74%. Its control
+table had no foreign keys, whereas the captured table has two, so their cost counted against capture. The control now has
+the same keys, and the result is 77 / 81 / 82% on one machine and 82 / 86 / 87% on another.
+The relay and the clients share the source's cores in these runs.
+
+## Batches that spill to disk
+
+One batch of 3 million updates into a sink that does nothing, four runs, ran at 237,000 to 271,000 records/s with the
+capture thread fully busy. Parsing and partitioning took 7.2 to 9.1 s, and reducing the partitions 2.9 to 4.6 s, mostly in
+cache misses and rehashing.
+
+| Change | Phase | After |
+|---|---|---|
+| Decode blocks of 256 KiB on other threads, hash keys without copying them, and write whole blocks | Parsing and partitioning | 3.6–4.3 s |
+| 256 partitions instead of 64, and hash tables sized in advance | Reduction | 1.4–2.3 s |
+
+Together they give 483,000 to 584,000 records/s. The changes within a row were not timed separately. `relay-throughput`,
+whose 10 million records are one spilled batch and which includes the closure, rose from 233,000 to 364,000 (one run each).
