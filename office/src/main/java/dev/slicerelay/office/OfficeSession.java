@@ -322,7 +322,8 @@ public final class OfficeSession implements AutoCloseable {
             endInspection();
             cancelStreaming();
             mayAwaitRepair = true;
-            auditInterrupted = false;
+            // A comparison that continues from an earlier connection misses the edits made since it began.
+            auditInterrupted = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);
             Welcomed connection = requireWelcomed();
             inspector = new Inspector(
                     request.inspectionId(),
