@@ -8,6 +8,7 @@ import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -142,7 +143,9 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             publishChanges(connection, operations, false);
         } catch (SQLException | RuntimeException e) {
             if (storedRelay != null || e instanceof RuntimeException) {
-                LOG.warn("Cannot publish the relay's state, will retry: {}", e.getMessage());
+                // The message of a failed batch quotes its statement, with the values of rows.
+                Throwable cause = e instanceof BatchUpdateException && e.getCause() != null ? e.getCause() : e;
+                LOG.warn("Cannot publish the relay's state, will retry: {}", cause.getMessage());
             }
             storedRelay = null;
         }

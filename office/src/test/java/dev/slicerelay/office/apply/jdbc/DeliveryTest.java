@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,24 @@ class DeliveryTest extends OfficeTestBase {
         assertThat(office.getDatabase().getReport())
                 .isEqualTo(new OfficeReport(new Position(7, 2, 0), 2, 0, 0, 0, true, ""));
         assertThat(office.getDatabase().getSchema()).isEqualTo(TestSchemas.SHOP);
+    }
+
+    @Test
+    void permutesNotNullValuesThatTheSameTableReferences() throws SQLException {
+        office.setSchema(
+                TestSchemas.parseSchema("staff: id bigint; login text unique required; supervisor text > staff.login"));
+        Random random = new Random(1);
+        List<String> logins = new ArrayList<>(List.of("a", "b", "c"));
+        for (int step = 0; step < 60; step++) {
+            Collections.shuffle(logins, random);
+            String[] rows = IntStream.range(0, logins.size())
+                    .mapToObj(id ->
+                            "staff|" + id + "|" + logins.get(id) + "|" + logins.get(random.nextInt(logins.size())))
+                    .toArray(String[]::new);
+            office.reconcileRows(rows);
+            assertThat(office.queryRows("SELECT 'staff', * FROM staff ORDER BY id"))
+                    .containsExactly(rows);
+        }
     }
 
     @Test
