@@ -63,7 +63,7 @@ final class CatalogRecorder {
         List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
         CatalogState state = new CatalogState(compilation.definition().id(), tables);
         Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
-        triggers.dropTriggers(unreachedTables);
+        triggers.dropTriggersUnlessLocked(unreachedTables);
         return true;
     }
 }

@@ -19,6 +19,8 @@ final class Triggers {
     private static final int LOCK_TIMEOUT_STEP_MILLIS = 25;
     private static final int MAX_LOCK_TIMEOUT_MILLIS = 250;
     private static final int ATTEMPTS_PER_LOG_MESSAGE = 10;
+    private static final Duration OPTIONAL_DROP_TIMEOUT = Duration.ofSeconds(3);
+    private static final String OBJECT_IN_USE = "55006";
     private static final String OTHER_TABLES =
             "SELECT DISTINCT relation::regclass::text FROM slicerelay.capture_trigger WHERE NOT cloned AND relation <> ALL (?::oid[])";
 
@@ -70,6 +72,18 @@ final class Triggers {
         }
     }
 
+    /** Dropping a trigger waits for the table's readers too, and a surplus trigger must not block capture. */
+    void dropTriggersUnlessLocked(List<String> tableNames) throws SQLException {
+        try {
+            new Triggers(connection, OPTIONAL_DROP_TIMEOUT).dropTriggers(tableNames);
+        } catch (SQLException e) {
+            if (!OBJECT_IN_USE.equals(e.getSQLState())) {
+                throw e;
+            }
+            LOG.info("Tables {} are no longer captured but in use; init removes their triggers", tableNames);
+        }
+    }
+
     private void changeTrigger(String function, String tableName) throws SQLException {
         String sql = "SELECT slicerelay." + function + "(root, ?) FROM to_regclass(?) root WHERE root IS NOT NULL";
         try {
@@ -91,7 +105,7 @@ final class Triggers {
                     "cannot lock table " + tableName
                             + " to change its capture trigger; end the open transactions of the process ids "
                             + readLockHolders(tableName),
-                    "55006",
+                    OBJECT_IN_USE,
                     e);
         }
     }

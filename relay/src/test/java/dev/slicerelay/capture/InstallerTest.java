@@ -43,6 +43,23 @@ class InstallerTest {
     }
 
     @Test
+    void readerOfUnreachedTableDoesNotBlockCapture() throws SQLException {
+        database.execute("ALTER TABLE unit ADD tax_id integer REFERENCES tax");
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        database.execute("ALTER TABLE unit DROP tax_id");
+        try (Source source = Source.open(database.jdbcUrl());
+                Connection reader = database.connect()) {
+            reader.setAutoCommit(false);
+            Sql.executeUpdate(reader, "LOCK tax IN ACCESS SHARE MODE");
+            assertThat(Horizons.appendHorizon(source).horizon()).isGreaterThan(1);
+        }
+
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        assertThat(database.queryRows("SELECT tgrelid::regclass FROM pg_trigger"))
+                .containsExactlyInAnyOrder("branch", "unit");
+    }
+
+    @Test
     void changesRulesOnlineAndUninstalls() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("tax"));
         try (TestFeed feed = TestFeed.start(database)) {
