@@ -1,6 +1,6 @@
 # Audit of assumptions
 
-A model with no prior knowledge of the code read capture, the rules compiler, delivery, authentication and the office's
+A model with no prior knowledge of the code read capture, the rules compiler, the ledger, delivery, authentication and the office's
 dialects against the behaviour of PostgreSQL, SQLite and their drivers, and reread the manual's caveats. Timings are from a
 heavily loaded shared machine.
 
@@ -56,4 +56,4 @@ By reading:
   directly follow small rows or are all retained.
 - `money` is formatted under `lc_monetary = C`, so SQLite shows two decimals whatever the source's currency has.
 - Renaming an object changes the text of a `regclass` or `regrole` value with no record. Only `verify` finds that.
-- The store, the closure and most of the ledger were not read.
+- The store, the closure, the office's migrations and most commands were not read.
