@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Auditor {
     private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
-    /** An office reads about a million rows a second, so routine audits take about 0.1% of its time. */
+    /** An office reads 250,000 to 400,000 rows a second, so routine audits take under 0.5% of its time. */
     private static final long ROUTINE_INTERVAL_NANOS_PER_ROW = 1_000_000;
 
     /** How much more often an office is audited when it reports writes by another program. */
