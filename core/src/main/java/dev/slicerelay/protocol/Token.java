@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import dev.slicerelay.io.FileOperations;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -85,9 +87,7 @@ public record Token(String officeId, long installationId, String secret, String 
         }
         // Windows cannot open a directory.
         if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            try (FileChannel channel = FileChannel.open(directory)) {
-                channel.force(true);
-            }
+            FileOperations.syncFile(directory);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.MessageCodec;
 import java.io.EOFException;
@@ -32,11 +34,7 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
     SpoolFile(Path directory) {
         this.directory = directory;
         try {
-            channel = FileChannel.open(
-                    Files.createTempFile(directory, "slicerelay", ".spool"),
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
+            channel = FileOperations.openTemporaryFile(directory, "slicerelay", ".spool");
         } catch (IOException e) {
             throw wrapException(e);
         }
@@ -68,7 +66,7 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
     private void appendBlock(byte[] bytes) throws IOException {
         appendBytes(ByteBuffer.allocate(BLOCK_HEADER_BYTES)
                 .putInt(bytes.length)
-                .putInt(computeChecksum(bytes))
+                .putInt(FileOperations.computeChecksum(bytes, bytes.length))
                 .array());
         appendBytes(bytes);
     }
@@ -93,12 +91,6 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
         return new Chunk(chunk.table(), chunk.operation(), chunk.changedColumns(), chunk.rowCount(), payload);
     }
 
-    private static int computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
-    }
-
     private final class ChunkReader implements Iterator<Chunk> {
         private long position;
 
@@ -119,7 +111,7 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
         private byte[] readBlock() throws IOException {
             ByteBuffer header = ByteBuffer.wrap(readBytes(BLOCK_HEADER_BYTES));
             byte[] bytes = readBytes(header.getInt());
-            if (header.getInt() != computeChecksum(bytes)) {
+            if (header.getInt() != FileOperations.computeChecksum(bytes, bytes.length)) {
                 throw new IOException("checksum mismatch before offset " + position);
             }
             return bytes;

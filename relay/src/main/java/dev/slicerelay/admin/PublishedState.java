@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,8 +29,8 @@ final class PublishedState {
 
     /** Returns the query in the resource {@code name}, which may use the relations {@code relay} and {@code office}. */
     static String loadQuery(String name) {
-        return Sql.loadResource(PublishedState.class, "current-state.sql")
-                + Sql.loadResource(PublishedState.class, name);
+        return FileOperations.readResource(PublishedState.class, "current-state.sql")
+                + FileOperations.readResource(PublishedState.class, name);
     }
 
     static List<RelayRow> readRelays(Connection connection) throws SQLException {

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.io.FileOperations;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.SessionObserver;
@@ -28,8 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
-    private static final String POLL_SOURCE = Sql.loadResource(StatePublisher.class, "poll-source.sql");
-    private static final String STORE_RELAY = Sql.loadResource(StatePublisher.class, "store-relay.sql");
+    private static final String POLL_SOURCE = FileOperations.readResource(StatePublisher.class, "poll-source.sql");
+    private static final String STORE_RELAY = FileOperations.readResource(StatePublisher.class, "store-relay.sql");
     private static final long POLL_INTERVAL_MILLIS = 200;
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
@@ -68,7 +70,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
 
     /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
     public static String getInstallScript() {
-        return Sql.loadResource(StatePublisher.class, "install.sql");
+        return FileOperations.readResource(StatePublisher.class, "install.sql");
     }
 
     public void start(RelayOperations operations) {
@@ -131,8 +133,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private void publishUntilFailure(RelayOperations operations) throws InterruptedException {
         try (Connection connection = source.openConnection()) {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
-            Sql.executeUpdate(connection, Sql.loadResource(StatePublisher.class, "prune-state.sql"));
-            Sql.executeUpdate(connection, Sql.loadResource(StatePublisher.class, "close-sessions.sql"), relay);
+            Sql.executeUpdate(connection, FileOperations.readResource(StatePublisher.class, "prune-state.sql"));
+            Sql.executeUpdate(connection, FileOperations.readResource(StatePublisher.class, "close-sessions.sql"), relay);
             sessions.markAllUnstored();
             while (!closed) {
                 publishChanges(connection, operations, true);

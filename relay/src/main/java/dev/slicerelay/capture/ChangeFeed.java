@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
@@ -99,7 +101,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     private void runFeed() {
-        String settings = Sql.loadResource(ChangeFeed.class, "feed-settings.sql");
+        String settings = FileOperations.readResource(ChangeFeed.class, "feed-settings.sql");
         while (!isClosed()) {
             try (Connection connection = Sessions.openSession(source, settings)) {
                 activeConnection = connection;

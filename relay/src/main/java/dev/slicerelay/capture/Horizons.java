@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -13,7 +15,7 @@ import java.util.Optional;
 public final class Horizons {
     static final Duration COMMAND_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final String POLL = Sql.loadResource(Horizons.class, "poll-horizon.sql");
+    private static final String POLL = FileOperations.readResource(Horizons.class, "poll-horizon.sql");
     private static final String INSERT_NEXT =
             "INSERT INTO slicerelay.horizon (number, epoch, catalog_state, snapshot) SELECT number + 1, epoch, catalog_state, ";
     private static final String RETURN_INSERTED = " ON CONFLICT DO NOTHING RETURNING " + Horizon.COLUMNS;

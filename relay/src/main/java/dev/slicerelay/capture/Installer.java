@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
@@ -79,7 +81,7 @@ public final class Installer {
     public void acceptHistory() throws SQLException {
         try (Connection connection = openExclusiveSession()) {
             Installation.readRules(connection);
-            String script = Sql.loadResource(Installer.class, "accept-history.sql");
+            String script = FileOperations.readResource(Installer.class, "accept-history.sql");
             Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, script));
         }
     }
@@ -101,7 +103,7 @@ public final class Installer {
             Sql.executeScript(
                     connection,
                     SCHEMA_SCRIPTS.stream()
-                            .map(name -> Sql.loadResource(Installer.class, name))
+                            .map(name -> FileOperations.readResource(Installer.class, name))
                             .collect(Collectors.joining("\n", "BEGIN;\n", "COMMIT")));
         } catch (SQLException e) {
             switch (String.valueOf(e.getSQLState())) {

@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -99,11 +101,11 @@ final class JournalMaintainer implements AutoCloseable {
             if (nowNanos - blockedSinceNanos.orElse(nowNanos) > retention.toNanos()) {
                 Sql.executeUpdate(
                         connection,
-                        Sql.loadResource(JournalMaintainer.class, "discard-horizons.sql"),
+                        FileOperations.readResource(JournalMaintainer.class, "discard-horizons.sql"),
                         retention.toMillis());
             }
             // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
-            Sql.executeUpdate(connection, Sql.loadResource(JournalMaintainer.class, "prune-horizons.sql"));
+            Sql.executeUpdate(connection, FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql"));
             Sql.executeUpdate(connection, """
                     SELECT slicerelay.truncate_segment(segment)
                     FROM slicerelay.installation, generate_series(0, 3) segment WHERE segment <> active_segment""");

@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,11 +24,7 @@ final class SpillFile implements Closeable {
     private long entryCount;
 
     SpillFile(Path directory) throws IOException {
-        channel = FileChannel.open(
-                Files.createTempFile(Files.createDirectories(directory), "batch", ".spill"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        channel = FileOperations.openTemporaryFile(Files.createDirectories(directory), "batch", ".spill");
     }
 
     long getEntryCount() {

@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     a writer can commit such a record after the type has changed.
  */
 record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, long firstReliableXid) {
-    private static final String READ_LEAVES = Sql.loadResource(TableFingerprint.class, "read-fingerprints.sql");
-    private static final String READ_TYPE_VERSIONS = Sql.loadResource(TableFingerprint.class, "read-type-versions.sql");
+    private static final String READ_LEAVES = FileOperations.readResource(TableFingerprint.class, "read-fingerprints.sql");
+    private static final String READ_TYPE_VERSIONS = FileOperations.readResource(TableFingerprint.class, "read-type-versions.sql");
 
     /**
      * A relation that stores rows.

@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.io.FileOperations;
+
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,7 +22,7 @@ final class ChecksummedBlocks {
         long offset = file.size();
         ByteBuffer block = ByteBuffer.allocate(length + CHECKSUM_BYTES)
                 .put(data, 0, length)
-                .putInt(computeChecksum(data, length));
+                .putInt(FileOperations.computeChecksum(data, length));
         Channels.newOutputStream(file.position(offset)).write(block.array());
         return offset;
     }
@@ -31,15 +33,9 @@ final class ChecksummedBlocks {
         }
         byte[] block = new byte[length + CHECKSUM_BYTES];
         new DataInputStream(Channels.newInputStream(file.position(offset))).readFully(block);
-        if (ByteBuffer.wrap(block).getInt(length) != computeChecksum(block, length)) {
+        if (ByteBuffer.wrap(block).getInt(length) != FileOperations.computeChecksum(block, length)) {
             throw new IOException("checksum mismatch in " + length + " bytes at offset " + offset);
         }
         return Arrays.copyOf(block, length);
-    }
-
-    private static int computeChecksum(byte[] data, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(data, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.io.FileOperations;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,11 +34,7 @@ final class SpillBuffer implements AutoCloseable {
         }
         try {
             if (file == null) {
-                file = FileChannel.open(
-                        Files.createTempFile(directory, "plan", ".tmp"),
-                        StandardOpenOption.READ,
-                        StandardOpenOption.WRITE,
-                        StandardOpenOption.DELETE_ON_CLOSE);
+                file = FileOperations.openTemporaryFile(directory, "plan", ".tmp");
             }
             return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
         } catch (IOException e) {

@@ -1,7 +1,10 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.FileOperations;
+
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.ValueKind;
@@ -202,14 +205,14 @@ final class CatalogReader {
     }
 
     /** Groups the rows of a query by the object id in its first column. */
-    private <T> Map<Long, List<T>> queryGroups(String resource, Sql.RowMapper<T> mapper) throws SQLException {
+    private <T> Map<Long, List<T>> queryGroups(String resource, RowMapper<T> mapper) throws SQLException {
         return queryResource(resource, row -> Map.entry(row.getLong(1), mapper.mapRow(row))).stream()
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
     }
 
-    private <T> List<T> queryResource(String resource, Sql.RowMapper<T> mapper) throws SQLException {
-        return Sql.queryRows(connection, Sql.loadResource(CatalogReader.class, resource), mapper);
+    private <T> List<T> queryResource(String resource, RowMapper<T> mapper) throws SQLException {
+        return Sql.queryRows(connection, FileOperations.readResource(CatalogReader.class, resource), mapper);
     }
 
     private record Relation(

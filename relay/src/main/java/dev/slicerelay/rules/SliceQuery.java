@@ -1,5 +1,7 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.FileOperations;
+
 import static dev.slicerelay.rules.Name.quoteIdentifier;
 
 import dev.slicerelay.model.ForeignKey;
@@ -186,7 +188,7 @@ public final class SliceQuery implements AutoCloseable {
     private void insertRows(int table, String filter, String subquery, Object... parameters) throws SQLException {
         String statement = String.format(
                 Locale.ROOT,
-                Sql.loadResource(SliceQuery.class, "insert-slice-rows.sql"),
+                FileOperations.readResource(SliceQuery.class, "insert-slice-rows.sql"),
                 prefix + table,
                 rowCounts[table],
                 formatSourceTable(table),

@@ -1,5 +1,7 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
@@ -31,8 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Authenticator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
-    private static final String OFFER_SECRETS = Sql.loadResource(Authenticator.class, "offer-secrets.sql");
-    private static final String CONFIRM_TOKENS = Sql.loadResource(Authenticator.class, "confirm-tokens.sql");
+    private static final String OFFER_SECRETS = FileOperations.readResource(Authenticator.class, "offer-secrets.sql");
+    private static final String CONFIRM_TOKENS = FileOperations.readResource(Authenticator.class, "confirm-tokens.sql");
 
     private static final long MIN_REFRESH_INTERVAL_MILLIS = 20;
     private static final long MAX_REFRESH_INTERVAL_MILLIS = 1_000;

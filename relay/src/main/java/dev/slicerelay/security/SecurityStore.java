@@ -1,5 +1,7 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
@@ -22,7 +24,7 @@ public final class SecurityStore {
 
     /** Returns an idempotent script that creates the security tables in the existing schema {@code slicerelay}. */
     public static String getInstallScript() {
-        return Sql.loadResource(SecurityStore.class, "install.sql");
+        return FileOperations.readResource(SecurityStore.class, "install.sql");
     }
 
     /** Generates the certificate and the shared secrets, unless they exist. Call it after the install script. */

@@ -1,5 +1,7 @@
 package dev.slicerelay.source;
 
+import dev.slicerelay.io.FileOperations;
+
 import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
@@ -18,7 +20,7 @@ public final class Source implements AutoCloseable {
 
     private static final int CONNECT_TIMEOUT_SECONDS = 10;
     private static final int POOL_SIZE = 4;
-    private static final String SESSION_SETTINGS = Sql.loadResource(Source.class, "session-settings.sql");
+    private static final String SESSION_SETTINGS = FileOperations.readResource(Source.class, "session-settings.sql");
 
     private final PostgresUrl url;
     private final Properties properties;

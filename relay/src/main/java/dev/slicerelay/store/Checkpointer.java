@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
@@ -93,15 +95,15 @@ final class Checkpointer implements AutoCloseable {
         PageTable newTable = pages.writePages(directory.resolve(PAGE_FILE), pageTable);
         for (Map.Entry<Path, Integer> file : logFiles.entrySet()) {
             if (!file.getValue().equals(syncedLogFiles.get(file.getKey()))) {
-                syncFile(file.getKey());
+                FileOperations.syncFile(file.getKey());
             }
         }
         newTable.writeTo(manifest);
         manifest.writeFixedLong(Hashing.addBytes(0, manifest.getArray(), 0, manifest.size()));
         Path temporary = Files.write(directory.resolve(TEMPORARY_FILE), manifest.toByteArray());
-        syncFile(temporary);
+        FileOperations.syncFile(temporary);
         Files.move(temporary, directory.resolve(MANIFEST_FILE), StandardCopyOption.ATOMIC_MOVE);
-        syncFile(directory);
+        FileOperations.syncFile(directory);
         pageTable = newTable;
         syncedLogFiles = logFiles;
         hasUnsavedPages = false;
@@ -113,12 +115,6 @@ final class Checkpointer implements AutoCloseable {
                     file + " is missing or shorter than the expected " + byteCount + " bytes");
             damageListener.accept(damage);
             throw damage;
-        }
-    }
-
-    private static void syncFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
@@ -140,9 +142,7 @@ final class LogSegment implements AutoCloseable {
     }
 
     private int computeChecksum(int offset, byte[] body, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(body, 0, length);
-        return (int) (checksum.getValue() ^ Hashing.addLong(salt, offset));
+        return FileOperations.computeChecksum(body, length) ^ (int) Hashing.addLong(salt, offset);
     }
 
     @Override

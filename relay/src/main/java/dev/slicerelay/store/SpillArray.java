@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.io.FileOperations;
+
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
 import java.io.IOException;
@@ -85,11 +87,7 @@ public final class SpillArray implements AutoCloseable {
     }
 
     private MemorySegment mapFile() {
-        try (FileChannel channel = FileChannel.open(
-                Files.createTempFile(directory, FILE_PREFIX, ""),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
+        try (FileChannel channel = FileOperations.openTemporaryFile(directory, FILE_PREFIX, "")) {
             // Allocating the blocks first turns a full disk into an IOException instead of a fault in the mapping.
             ByteBuffer zeros = ByteBuffer.allocate(256 << 10);
             while (channel.position() < FILE_BYTES) {

@@ -16,8 +16,7 @@ class ImportRulesTest {
 
     @Test
     void importsFollowThePathOfAChange() {
-        String[] packages = Stream.of(
-                        "model",
+        assertImportOrder("io", "model",
                         "protocol",
                         "source",
                         "rules",
@@ -31,9 +30,19 @@ class ImportRulesTest {
                         "admin",
                         "console",
                         "relay",
-                        "cli")
-                .map(name -> "dev.slicerelay." + name + "..")
-                .toArray(String[]::new);
+                        "cli");
+    }
+
+    @Test
+    void officeImportsPointOneWay() {
+        assertImportOrder(
+                "office.apply.sql", "office.apply.catalog", "office.apply.dialect", "office.apply.sqlite",
+                "office.apply.postgres", "office.apply.migration", "office.apply.rows", "office.apply.jdbc");
+    }
+
+    /** Asserts that no package in {@code names} depends on a later one. */
+    private static void assertImportOrder(String... names) {
+        String[] packages = Stream.of(names).map(name -> "dev.slicerelay." + name + "..").toArray(String[]::new);
         for (int index = 0; index < packages.length - 1; index++) {
             noClasses()
                     .that()

@@ -9,7 +9,7 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
-import dev.slicerelay.office.apply.sql.SqlSession.RowMapper;
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Operation;

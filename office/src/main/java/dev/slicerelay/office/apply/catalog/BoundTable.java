@@ -6,7 +6,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
-import dev.slicerelay.office.apply.sql.SqlSession.RowMapper;
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;

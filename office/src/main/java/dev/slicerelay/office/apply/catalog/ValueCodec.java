@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
@@ -69,7 +70,7 @@ public abstract class ValueCodec {
     }
 
     /** Returns a mapper from results that start with {@code columns} of a table to images of these columns. */
-    public final SqlSession.RowMapper<byte[]> createDecoder(Schema schema, int tableIndex, List<Integer> columns) {
+    public final RowMapper<byte[]> createDecoder(Schema schema, int tableIndex, List<Integer> columns) {
         Table table = schema.getTable(tableIndex);
         List<Column> definitions = table.getColumns(columns);
         boolean[] inKey = new boolean[columns.size()];

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -119,7 +120,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private long scanStoredRows(int table, TableMapping mapping, long[] pendingKeyHashes, Consumer<Row> consumer)
             throws SQLException {
         RowReader row = new RowReader(mapping.table().columns());
-        SqlSession.RowMapper<byte[]> decoder = reader.getRowStatements()
+        RowMapper<byte[]> decoder = reader.getRowStatements()
                 .getCodec()
                 .createDecoder(schema, table, BoundTable.listIndexes(mapping.columns()));
         long[] rowCount = new long[1];

@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.sql;
 
+import dev.slicerelay.io.Statements;
+
+import dev.slicerelay.io.RowMapper;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -17,12 +20,6 @@ public final class SqlSession implements AutoCloseable {
 
     private final Connection connection;
     private final LinkedHashMap<String, PreparedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
-
-    /** Converts the current row of a result. */
-    @FunctionalInterface
-    public interface RowMapper<T> {
-        T mapRow(ResultSet result) throws SQLException;
-    }
 
     /** A consumer that uses a database. */
     @FunctionalInterface
@@ -77,13 +74,7 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public <T> List<T> queryList(String sql, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
-        List<T> rows = new ArrayList<>();
-        try (ResultSet result = bindParameters(sql, parameters).executeQuery()) {
-            while (result.next()) {
-                rows.add(mapper.mapRow(result));
-            }
-        }
-        return rows;
+        return Statements.queryRows(prepareStatement(sql), mapper, parameters);
     }
 
     public long queryLong(String sql, @Nullable Object... parameters) throws SQLException {
@@ -125,9 +116,7 @@ public final class SqlSession implements AutoCloseable {
     /** Returns the cached statement for {@code sql} with {@code parameters} set. */
     public PreparedStatement bindParameters(String sql, @Nullable Object... parameters) throws SQLException {
         PreparedStatement statement = prepareStatement(sql);
-        for (int index = 0; index < parameters.length; index++) {
-            statement.setObject(index + 1, parameters[index]);
-        }
+        Statements.bindParameters(statement, parameters);
         return statement;
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sql;
 
+import dev.slicerelay.io.FileOperations;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -45,10 +47,6 @@ public final class SqlText {
     }
 
     public static String loadResource(String name) {
-        try (InputStream input = requireNonNull(SqlText.class.getResourceAsStream(name + ".sql"), name)) {
-            return new String(input.readAllBytes(), UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return FileOperations.readResource(SqlText.class, name + ".sql");
     }
 }

@@ -1,0 +1,49 @@
+package dev.slicerelay.io;
+
+import java.util.zip.CRC32C;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNull;
+
+/** The file operations that relays and offices share. */
+public final class FileOperations {
+    private FileOperations() {}
+
+    /** Opens a new file for reading and writing, which disappears when it is closed or the process ends. */
+    public static FileChannel openTemporaryFile(Path directory, String prefix, String suffix) throws IOException {
+        return FileChannel.open(
+                Files.createTempFile(directory, prefix, suffix),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void syncFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    /** Returns the CRC-32C of the first {@code length} bytes of {@code data}. */
+    public static int computeChecksum(byte[] data, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(data, 0, length);
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the text of the resource {@code name} in the package of {@code owner}. */
+    public static String readResource(Class<?> owner, String name) {
+        try (InputStream input = requireNonNull(owner.getResourceAsStream(name), name)) {
+            return new String(input.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

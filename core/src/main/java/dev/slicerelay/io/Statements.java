@@ -1,0 +1,31 @@
+package dev.slicerelay.io;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Binds and queries prepared statements, which the caller owns. */
+public final class Statements {
+    private Statements() {}
+
+    public static void bindParameters(PreparedStatement statement, @Nullable Object... parameters) throws SQLException {
+        for (int index = 0; index < parameters.length; index++) {
+            statement.setObject(index + 1, parameters[index]);
+        }
+    }
+
+    public static <T> List<T> queryRows(
+            PreparedStatement statement, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
+        bindParameters(statement, parameters);
+        try (ResultSet result = statement.executeQuery()) {
+            List<T> rows = new ArrayList<>();
+            while (result.next()) {
+                rows.add(mapper.mapRow(result));
+            }
+            return rows;
+        }
+    }
+}
