@@ -79,7 +79,7 @@ public final class Dataset {
     }
 
     /** Returns the lists that neither a move nor the peak load reassigns. */
-    public List<PriceList> getRegularLists() {
+    List<PriceList> getRegularLists() {
         return lists.subList(scale.moveCount() + 1, lists.size());
     }
 

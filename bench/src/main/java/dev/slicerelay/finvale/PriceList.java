@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * @param offices the offices that hold the list in the generated database
  */
 public record PriceList(int id, long firstPriceId, int priceCount, long productCount, List<Integer> offices) {
-    public boolean containsProduct(long productId) {
+    boolean containsProduct(long productId) {
         return getProductId((int) ((productId * priceCount - 1) / productCount)) == productId;
     }
 

@@ -32,7 +32,7 @@ public record Scale(
     }
 
     /** Returns the number of rows that each office holds at least: 200,000 with the full-size move. */
-    public long getMinimumOfficeRowCount() {
+    long getMinimumOfficeRowCount() {
         return movedPriceCount * 2L / 3;
     }
 

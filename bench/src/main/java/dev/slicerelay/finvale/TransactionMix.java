@@ -46,7 +46,7 @@ public final class TransactionMix {
     }
 
     /** Creates an order of {@code rowCount - 1} lines, where {@code rowCount} is at most 20. */
-    public synchronized Transaction createOrder(long customerId, int rowCount) {
+    private synchronized Transaction createOrder(long customerId, int rowCount) {
         long[] productIds = drawIds(1, dataset.getRowCount("product"), rowCount - 1);
         return Transaction.create("place_order", rowCount, customerId, ++lastOrderId, productIds);
     }

@@ -1,5 +1,7 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.closure.RowExplanation;
+
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeIds;
@@ -37,7 +39,7 @@ final class ExplainCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException, IOException {
-        RelayOperations.RowExplanation explanation = new RelayCommands(source, FleetStatus.read(source))
+        RowExplanation explanation = new RelayCommands(source, FleetStatus.read(source))
                 .explainRow(OfficeIds.resolveId(source, officeId), tableName, KeyText.parseKey(key));
         printResult(
                 explanation,

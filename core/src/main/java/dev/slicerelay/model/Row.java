@@ -30,6 +30,19 @@ public interface Row {
         return new String(getArray(), getOffset(column), getLength(column), UTF_8);
     }
 
+    /** Returns whether {@code other}, which has the same columns, has an identical value. Two NULLs are identical. */
+    default boolean hasEqualValue(Row other, int column) {
+        if (isNull(column) || other.isNull(column)) {
+            return isNull(column) == other.isNull(column);
+        }
+        if (isLong(column)) {
+            return getLong(column) == other.getLong(column);
+        }
+        int start = getOffset(column);
+        int otherStart = other.getOffset(column);
+        return Arrays.equals(getArray(), start, start + getLength(column), other.getArray(), otherStart, otherStart + other.getLength(column));
+    }
+
     /** Hashes the values. NULLs contribute nothing, so appending a nullable column changes no hash. */
     default long computeHash() {
         long hash = 0;

@@ -36,6 +36,11 @@ public final class RowWriter {
         return writer.finishRow();
     }
 
+    /** As {@link #encodeKey}, for a caller that has no {@link RowReader} to reuse. */
+    public static byte[] extractKey(Table table, byte[] image) {
+        return encodeKey(table, new RowReader(table.columns()).wrap(image));
+    }
+
     public void addNull() {
         output.getArray()[nextColumn >>> 3] |= (byte) (1 << (nextColumn & 7));
         nextColumn++;

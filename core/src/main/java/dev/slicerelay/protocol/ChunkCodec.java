@@ -26,7 +26,7 @@ public final class ChunkCodec {
     public static final int MAX_ROW_BYTES = 128 * 1024 * 1024;
 
     /** The limit of a decoded payload. */
-    public static final int MAX_DECODED_BYTES = 256 * 1024 * 1024;
+    static final int MAX_DECODED_BYTES = 256 * 1024 * 1024;
 
     static final int HAS_NULLS = 1;
     static final int DELTA_ENCODED = 2;

@@ -38,7 +38,7 @@ public final class MessageCodec {
     public static final int MAX_OFFICE_FRAME_BYTES = 1024 * 1024;
 
     /** The largest body that an office accepts from a relay. */
-    public static final int MAX_RELAY_FRAME_BYTES = ChunkCodec.MAX_DECODED_BYTES + 1024 * 1024;
+    static final int MAX_RELAY_FRAME_BYTES = ChunkCodec.MAX_DECODED_BYTES + 1024 * 1024;
 
     private MessageCodec() {}
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.closure.RowExplanation;
+
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.SecurityStore;
@@ -48,12 +50,12 @@ public final class RelayCommands {
         return officeIds;
     }
 
-    public RelayOperations.RowExplanation explainRow(String officeId, String table, List<String> key)
+    public RowExplanation explainRow(String officeId, String table, List<String> key)
             throws IOException {
         return requestValue(
                 listReadyRelays(),
                 new CommandRequest.Explain(officeId, table, key),
-                RelayOperations.RowExplanation.class);
+                RowExplanation.class);
     }
 
     public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.closure.RowExplanation;
+
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import java.util.List;
@@ -30,8 +32,7 @@ public interface RelayOperations {
     /** The result of a verification, with at most the first 1,000 of {@code differenceCount} differences. */
     record Verification(long rowCount, long differenceCount, List<Difference> differences, boolean repaired) {}
 
-    /** The chain of rules and references that puts a row in a slice, or the reasons why none does, a line each. */
-    record RowExplanation(boolean inSlice, List<String> lines) {}
+    
 
     RelayState getState();
 

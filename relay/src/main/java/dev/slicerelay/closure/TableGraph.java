@@ -57,7 +57,7 @@ final class TableGraph {
         this.tableIndex = tableIndex;
         this.table = table;
         this.storage = storage;
-        index = storage.createIndex(image -> RowWriter.encodeKey(table, new RowReader(table.columns()).wrap(image)));
+        index = storage.createIndex(image -> RowWriter.extractKey(table, image));
         reader = new RowReader(table.columns());
         oldReader = new RowReader(table.columns());
         stamps = storage.getMemory().createArray();
@@ -209,10 +209,7 @@ final class TableGraph {
     /** Compares {@link #oldReader} with {@link #reader}. */
     private boolean hasChangedColumn(List<Integer> columns) {
         for (int column : columns) {
-            boolean isEqual = reader.isLong(column)
-                    ? reader.getLong(column) == oldReader.getLong(column)
-                    : Arrays.equals(reader.getBytes(column), oldReader.getBytes(column));
-            if (!isEqual || reader.isNull(column) != oldReader.isNull(column)) {
+            if (!reader.hasEqualValue(oldReader, column)) {
                 return true;
             }
         }

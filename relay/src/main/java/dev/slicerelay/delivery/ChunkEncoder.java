@@ -84,18 +84,9 @@ final class ChunkEncoder {
             for (int column = changed.nextClearBit(0);
                     column < columns.size();
                     column = changed.nextClearBit(column + 1)) {
-                changed.set(column, !hasEqualValue(oldRow, newRow, column));
+                changed.set(column, !oldRow.hasEqualValue(newRow, column));
             }
         }
         return changed;
-    }
-
-    private static boolean hasEqualValue(Row left, Row right, int column) {
-        if (left.isNull(column) || right.isNull(column)) {
-            return left.isNull(column) == right.isNull(column);
-        }
-        return left.isLong(column)
-                ? left.getLong(column) == right.getLong(column)
-                : Arrays.equals(left.getBytes(column), right.getBytes(column));
     }
 }

@@ -14,7 +14,7 @@ final class RowTooLargeException extends RuntimeException {
                 + ExceptionEntry.formatLabel(
                         table.getDisplayName(),
                         PostgresText.formatKey(
-                                table, RowWriter.encodeKey(table, new RowReader(table.columns()).wrap(image))))
+                                table, RowWriter.extractKey(table, image)))
                 + " has " + image.length + " bytes, and the limit is " + ChunkCodec.MAX_ROW_BYTES
                 + "; shorten or delete it at the source, or exclude its largest column");
     }

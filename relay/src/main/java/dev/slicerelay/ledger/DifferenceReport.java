@@ -60,7 +60,6 @@ public final class DifferenceReport implements DifferenceSink {
     }
 
     private byte[] readKey(int table, long address) {
-        Table definition = schema.getTable(table);
-        return RowWriter.encodeKey(definition, new RowReader(definition.columns()).wrap(images.readImage(address)));
+        return RowWriter.extractKey(schema.getTable(table), images.readImage(address));
     }
 }

@@ -89,9 +89,9 @@ final class LocalOperations implements RelayOperations {
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
         contents.readLock().lock();
         try {
-            var explanation =
+            return
                     contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
-            return new RowExplanation(explanation.inSlice(), explanation.lines());
+            
         } finally {
             contents.readLock().unlock();
         }

@@ -152,7 +152,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     /** Returns the position of the store's last complete checkpoint. */
-    public Position getDurablePosition() {
+    private Position getDurablePosition() {
         return requireNonNull(durablePosition.get());
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.closure.RowExplanation;
+
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
@@ -81,8 +83,8 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
-    public RelayOperations.RowExplanation explainRow(String officeId, String table, List<String> key) {
-        return new RelayOperations.RowExplanation(key.equals(List.of("1")), List.of(table + key));
+    public RowExplanation explainRow(String officeId, String table, List<String> key) {
+        return new RowExplanation(key.equals(List.of("1")), List.of(table + key));
     }
 
     @Override

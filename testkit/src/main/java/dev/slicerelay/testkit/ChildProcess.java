@@ -50,7 +50,7 @@ public final class ChildProcess {
     }
 
     /** Sends {@code signal}, a name such as {@code STOP}, unless the process has exited. */
-    public void sendSignal(String signal) {
+    void sendSignal(String signal) {
         if (process.isAlive()) {
             CommandResult.run(List.of("sh", "-c", "kill -s $0 $1", signal, Long.toString(process.pid())));
         }

@@ -23,7 +23,7 @@ public final class FileTrees {
     private FileTrees() {}
 
     /** Returns {@code root} and everything under it, parents first; nothing if {@code root} does not exist. */
-    public static List<Path> listTree(Path root) {
+    private static List<Path> listTree(Path root) {
         List<Path> paths = new ArrayList<>();
         try {
             Files.walkFileTree(root, new SimpleFileVisitor<>() {

@@ -35,7 +35,7 @@ public final class Ports {
         }
     }
 
-    public static void releasePort(int port) {
+    static void releasePort(int port) {
         DatagramSocket reservation = RESERVATIONS.remove(port);
         if (reservation != null) {
             reservation.close();

@@ -1,5 +1,7 @@
 package dev.slicerelay.testkit;
 
+import java.util.function.LongConsumer;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +29,7 @@ public final class TcpProxy implements AutoCloseable {
     private final int targetPort;
     private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
     private final AtomicLong downstreamByteCount = new AtomicLong();
-    private final AtomicLong upstreamByteCount = new AtomicLong();
+    
     private volatile long blackholeThreshold = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
@@ -67,10 +69,6 @@ public final class TcpProxy implements AutoCloseable {
     /** Returns the number of bytes forwarded from the target to clients. */
     public long getDownstreamByteCount() {
         return downstreamByteCount.get();
-    }
-
-    public long getUpstreamByteCount() {
-        return upstreamByteCount.get();
     }
 
     /** Forwards nothing, not even a close, until {@link #heal}. Held bytes then arrive, as after retransmission. */
@@ -165,15 +163,15 @@ public final class TcpProxy implements AutoCloseable {
         void connectTarget() throws IOException, InterruptedException {
             waitUntilHealed();
             target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
-            startDirection(client, target, upstreamByteCount);
-            startDirection(target, client, downstreamByteCount);
+            startDirection(client, target, _ -> {});
+            startDirection(target, client, downstreamByteCount::addAndGet);
         }
 
-        private void startDirection(Socket from, Socket to, AtomicLong byteCount) throws IOException {
+        private void startDirection(Socket from, Socket to, LongConsumer onBytesSent) throws IOException {
             to.setTcpNoDelay(true);
             BlockingQueue<TransitSegment> window = new ArrayBlockingQueue<>(WINDOW_SEGMENTS);
             startTask(() -> receiveSegments(from, window));
-            startTask(() -> sendSegments(window, to, byteCount));
+            startTask(() -> sendSegments(window, to, onBytesSent));
         }
 
         private void receiveSegments(Socket from, BlockingQueue<TransitSegment> window) throws InterruptedException {
@@ -190,7 +188,7 @@ public final class TcpProxy implements AutoCloseable {
             } while (length > 0);
         }
 
-        private void sendSegments(BlockingQueue<TransitSegment> window, Socket to, AtomicLong byteCount)
+        private void sendSegments(BlockingQueue<TransitSegment> window, Socket to, LongConsumer onBytesSent)
                 throws IOException, InterruptedException {
             long transmittedNanos = System.nanoTime();
             int length;
@@ -202,7 +200,7 @@ public final class TcpProxy implements AutoCloseable {
                 Thread.sleep(delay.plusNanos(transmittedNanos - System.nanoTime()));
                 waitUntilHealed();
                 to.getOutputStream().write(segment.bytes());
-                byteCount.addAndGet(length);
+                onBytesSent.accept(length);
             } while (length > 0);
             to.shutdownOutput();
             if (openDirectionCount.decrementAndGet() == 0) {

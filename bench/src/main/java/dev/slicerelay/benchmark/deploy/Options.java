@@ -139,7 +139,7 @@ public final class Options {
         return profile;
     }
 
-    public Launcher getLauncher() {
+    Launcher getLauncher() {
         return new Launcher(launcher);
     }
 
@@ -188,7 +188,7 @@ public final class Options {
         return verifiedOfficeCount;
     }
 
-    public List<FloorVariant> getFloorVariants() {
+    List<FloorVariant> getFloorVariants() {
         return skipsFloor ? List.of() : floorVariants;
     }
 

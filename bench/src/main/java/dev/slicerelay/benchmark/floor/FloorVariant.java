@@ -21,7 +21,7 @@ public enum FloorVariant {
         return pragmas;
     }
 
-    public String getLabel() {
+    String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -40,7 +40,7 @@ public record ClockOffset(long lowerMicros, long upperMicros) {
         return (lowerMicros + upperMicros) / 2;
     }
 
-    public long computeErrorMicros() {
+    long computeErrorMicros() {
         return (upperMicros - lowerMicros + 1) / 2;
     }
 }

@@ -28,7 +28,7 @@ public record DeliveryLog(List<Entry> entries) {
     }
 
     /** Returns the delivery that contains the changes of {@code horizon}. */
-    public Optional<Entry> findDelivery(long horizon) {
+    Optional<Entry> findDelivery(long horizon) {
         return SortedLists.findFirst(entries, entry -> entry.horizon() >= horizon);
     }
 }

@@ -18,7 +18,7 @@ public final class LagStatistics {
     private final Map<Long, Histogram> byBucket = new TreeMap<>();
     private long undeliveredCount;
 
-    public void recordLag(int office, long commitMicros, long lagMicros) {
+    void recordLag(int office, long commitMicros, long lagMicros) {
         long value = Math.max(0, lagMicros);
         total.recordValue(value);
         byOffice.computeIfAbsent(office, _ -> new Histogram(2)).recordValue(value);
@@ -26,7 +26,7 @@ public final class LagStatistics {
                 .recordValue(value);
     }
 
-    public void recordUndelivered(int office, long commitMicros) {
+    void recordUndelivered(int office, long commitMicros) {
         undeliveredCount++;
         recordLag(office, commitMicros, UNDELIVERED_MICROS);
     }

@@ -34,7 +34,7 @@ public final class Recording {
         moves.add(new CommittedMove(move, commit));
     }
 
-    public List<Commit> findCommits(Interval interval) {
+    List<Commit> findCommits(Interval interval) {
         return commits.stream()
                 .filter(commit -> interval.contains(commit.commitMicros()))
                 .toList();

@@ -73,7 +73,7 @@ public final class Workload implements AutoCloseable {
     }
 
     /** Returns the move that is applied in the source, if any. Scenarios leave at most one applied. */
-    public Optional<Move> findAppliedMove() {
+    private Optional<Move> findAppliedMove() {
         return dataset.getMoves().stream()
                 .filter(move -> getSource()
                                 .queryLong("SELECT count(*) FROM office_price_list WHERE price_list_id = "

@@ -214,15 +214,8 @@ public final class BoundTable {
         for (int column = 0; column < before.getColumnCount(); column++) {
             changed.set(
                     column,
-                    before.isNull(column) != after.isNull(column)
-                            || (before.isLong(column)
-                                    ? before.getLong(column) != after.getLong(column)
-                                    : !viewBytes(before, column).equals(viewBytes(after, column))));
+                    !before.hasEqualValue(after, column));
         }
         return changed;
-    }
-
-    private static ByteBuffer viewBytes(Row row, int column) {
-        return ByteBuffer.wrap(row.getArray(), row.getOffset(column), row.getLength(column));
     }
 }

@@ -22,9 +22,7 @@ final class PostgresValueCodec extends ValueCodec {
 
     @Override
     public Object encodeLong(Column column, long value) {
-        ByteWriter text = new ByteWriter();
-        PostgresText.writeLong(column, value, text);
-        return new String(text.getArray(), 0, text.size(), US_ASCII);
+        return PostgresText.formatLong(column, value);
     }
 
     @Override

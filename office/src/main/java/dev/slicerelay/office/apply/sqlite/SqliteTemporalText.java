@@ -34,9 +34,7 @@ final class SqliteTemporalText {
         ValueKind kind = column.kind();
         long day = kind == ValueKind.DATE ? value : Math.floorDiv(value, MICROS_PER_DAY);
         if (kind == ValueKind.TIME || day < MIN_DAY || day > MAX_DAY) {
-            ByteWriter output = new ByteWriter();
-            PostgresText.writeLong(column, value, output);
-            return new String(output.getArray(), 0, output.size(), US_ASCII);
+            return PostgresText.formatLong(column, value);
         }
         int dateOffset = findDateOffset(day);
         if (kind == ValueKind.DATE) {
