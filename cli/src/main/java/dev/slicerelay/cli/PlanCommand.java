@@ -4,7 +4,7 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.Plan;
+import dev.slicerelay.rules.RulesPlan;
 import dev.slicerelay.rules.Planner;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
@@ -38,7 +38,7 @@ final class PlanCommand extends SourceCommand {
     @Override
     int runCommand(Source source) throws SQLException {
         RulesFile rules = RulesFile.read(rulesFile);
-        Plan plan;
+        RulesPlan plan;
         try (Progress _ = startProgress("Evaluating the rules at the source")) {
             plan = Planner.createPlan(
                     source,
@@ -62,9 +62,9 @@ final class PlanCommand extends SourceCommand {
         }
     }
 
-    private static String formatPlan(Plan plan) {
+    private static String formatPlan(RulesPlan plan) {
         TextTable tables = new TextTable("TABLE", "REACHED BY", "EXCLUDED COLUMNS");
-        for (Plan.TablePlan table : plan.tables()) {
+        for (RulesPlan.TablePlan table : plan.tables()) {
             tables.addRow(table.table(), table.reasons().getFirst(), String.join(", ", table.excludedColumns()));
             table.reasons().stream().skip(1).forEach(reason -> tables.addRow("", reason));
         }
@@ -75,7 +75,7 @@ final class PlanCommand extends SourceCommand {
                     .append(Formats.formatList(plan.removedTables()))
                     .append('\n');
         }
-        for (Plan.OfficePlan office : plan.offices()) {
+        for (RulesPlan.OfficePlan office : plan.offices()) {
             TextTable counts = new TextTable("OFFICE " + office.officeId(), "WOULD HOLD", "GAIN", "LOSE");
             office.tables()
                     .forEach(table ->

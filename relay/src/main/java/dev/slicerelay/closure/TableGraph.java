@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * links each row once, from its final values, so the order of a batch's writes does not matter.
  */
 final class TableGraph {
-    private static final int STAMP_SHIFT = 4;
+    private static final int BLOCK_SHIFT = 4;
 
     final int tableIndex;
     final Table table;
@@ -43,7 +43,7 @@ final class TableGraph {
     private final RowReader oldReader;
 
     /** For each block of 16 rows, the horizon of its latest version. */
-    private final PagedArray stamps;
+    private final PagedArray blockHorizons;
 
     private final RowSet deletedRows = new RowSet();
 
@@ -60,7 +60,7 @@ final class TableGraph {
         index = storage.createIndex(image -> RowWriter.extractKey(table, image));
         reader = new RowReader(table.columns());
         oldReader = new RowReader(table.columns());
-        stamps = storage.getMemory().createArray();
+        blockHorizons = storage.getMemory().createArray();
         changes = new TableChanges(storage);
         selectedLayer = new Layer(this, storage);
         sliceLayer = selectedLayer;
@@ -140,7 +140,7 @@ final class TableGraph {
         long horizon = storage.getPosition().horizon() + 1;
         if (index.writeImage(row, image, horizon)) {
             changes.recordRow(row, oldAddress, sliceLayer.getSet(row));
-            stamps.setLong(row >> STAMP_SHIFT, horizon);
+            blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
         }
     }
 
@@ -241,8 +241,8 @@ final class TableGraph {
         boolean containsSlot = false;
         int row = fromRow;
         while (row < rowLimit) {
-            int blockEnd = Math.min(rowLimit - 1, row | ((1 << STAMP_SHIFT) - 1)) + 1;
-            if (stamps.getLong(row >> STAMP_SHIFT) <= changedAfter) {
+            int blockEnd = Math.min(rowLimit - 1, row | ((1 << BLOCK_SHIFT) - 1)) + 1;
+            if (blockHorizons.getLong(row >> BLOCK_SHIFT) <= changedAfter) {
                 row = blockEnd;
             }
             for (; row < blockEnd; row++) {

@@ -38,8 +38,8 @@ final class MembershipLog {
     private final Path directory;
     private final long storeId;
     private final LedgerOptions options;
-    private final Deque<LogSegment> segments = new ArrayDeque<>();
-    private final List<LogSegment.Gap> openGaps = new ArrayList<>();
+    private final Deque<MembershipSegment> segments = new ArrayDeque<>();
+    private final List<MembershipSegment.Gap> openGaps = new ArrayList<>();
     private Map<BitSet, LogPartition> openPartitions = new LinkedHashMap<>();
     private long openAfterHorizon;
     private long openBytes;
@@ -57,8 +57,8 @@ final class MembershipLog {
         try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
             unusedFiles = files.collect(Collectors.toCollection(TreeSet::new));
         }
-        Map<Long, LogSegment> candidates = readSegments(unusedFiles, storeId);
-        LogSegment segment = candidates.values().stream()
+        Map<Long, MembershipSegment> candidates = readSegments(unusedFiles, storeId);
+        MembershipSegment segment = candidates.values().stream()
                 .filter(candidate -> candidate.complete() && candidate.lastHorizon() == position.horizon())
                 .findFirst()
                 .orElse(null);
@@ -75,7 +75,7 @@ final class MembershipLog {
     /** Starts the events of the batch that ends at {@code next}. */
     synchronized void beginBatch(Position next) {
         if (next.horizon() > position.horizon() + 1) {
-            openGaps.add(new LogSegment.Gap(position.horizon(), next.horizon()));
+            openGaps.add(new MembershipSegment.Gap(position.horizon(), next.horizon()));
         }
         position = next;
     }
@@ -118,7 +118,7 @@ final class MembershipLog {
      * @return false if the log does not have them all; some may have been visited
      */
     boolean scanEvents(int slot, long afterHorizon, long lastHorizon, Consumer<LogEvent> consumer) {
-        List<LogSegment> sealedSegments;
+        List<MembershipSegment> sealedSegments;
         List<LogPartition.Cursor> openCursors = new ArrayList<>();
         synchronized (this) {
             if (!coversHorizon(afterHorizon)) {
@@ -135,7 +135,7 @@ final class MembershipLog {
                 }
             }
         }
-        for (LogSegment segment : sealedSegments) {
+        for (MembershipSegment segment : sealedSegments) {
             try {
 
                 mergeEvents(segment.openCursors(slot), afterHorizon, lastHorizon, consumer);
@@ -171,7 +171,7 @@ final class MembershipLog {
     private void sealSegment(boolean complete) {
         long id = options.random().nextLong();
         Path file = directory.resolve(String.format(Locale.ROOT, "%016d-%016x.log", position.horizon(), id));
-        LogSegment segment = new LogSegment(
+        MembershipSegment segment = new MembershipSegment(
                 file,
                 storeId,
                 id,
@@ -196,7 +196,7 @@ final class MembershipLog {
         lastSegmentId = id;
     }
 
-    private static void writeSegment(LogSegment segment, Collection<LogPartition> partitions, List<Path> expiredFiles) {
+    private static void writeSegment(MembershipSegment segment, Collection<LogPartition> partitions, List<Path> expiredFiles) {
         try {
             for (Path file : expiredFiles) {
                 Files.deleteIfExists(file);
@@ -210,11 +210,11 @@ final class MembershipLog {
         }
     }
 
-    private static Map<Long, LogSegment> readSegments(Collection<Path> files, long storeId) {
-        Map<Long, LogSegment> segmentsById = new LinkedHashMap<>();
+    private static Map<Long, MembershipSegment> readSegments(Collection<Path> files, long storeId) {
+        Map<Long, MembershipSegment> segmentsById = new LinkedHashMap<>();
         for (Path file : files) {
             try {
-                LogSegment segment = LogSegment.readFile(file);
+                MembershipSegment segment = MembershipSegment.readFile(file);
                 if (segment.storeId() == storeId) {
                     segmentsById.put(segment.id(), segment);
                 }

@@ -93,7 +93,7 @@ final class MembershipRecorder {
         Table definition = slices.getDefinition().schema().getTable(table);
         RowImages images = slices.getImages();
         RowReader reader = new RowReader(definition.columns());
-        boolean isWindowUnited = false;
+        boolean hasWindowUnion = false;
         for (int entry = start; entry < end; entry++) {
             BitSet audience = findAudience(entry);
             if (audience == null) {
@@ -111,19 +111,19 @@ final class MembershipRecorder {
                     || ++newPartitionCount <= MAX_NEW_PARTITION_COUNT) {
                 log.appendEvent(event, audience, null);
             } else {
-                if (!isWindowUnited) {
+                if (!hasWindowUnion) {
                     BitSet union = new MembershipRecorder(log, slices, slotLimit, changes, horizon, kind)
-                            .uniteAudiences(entry, end);
+                            .computeAudienceUnion(entry, end);
                     union.or(sharedAudience);
                     sharedAudience = union;
-                    isWindowUnited = true;
+                    hasWindowUnion = true;
                 }
                 log.appendEvent(event, sharedAudience, offices);
             }
         }
     }
 
-    private BitSet uniteAudiences(int start, int end) {
+    private BitSet computeAudienceUnion(int start, int end) {
         BitSet union = new BitSet();
         for (int entry = start; entry < end; entry++) {
             BitSet audience = findAudience(entry);

@@ -31,7 +31,7 @@ public final class SliceView implements RowSource, AutoCloseable {
     private final BatchWindow.Pin pin;
     private final int slot;
     private final Int2ObjectOpenHashMap<Overlay> overlays = new Int2ObjectOpenHashMap<>();
-    private Batch lastAbsorbed;
+    private Batch lastOverlaidBatch;
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
 
@@ -40,7 +40,7 @@ public final class SliceView implements RowSource, AutoCloseable {
         this.readLock = readLock;
         this.pin = pin;
         this.slot = slot;
-        lastAbsorbed = pin.getBatch();
+        lastOverlaidBatch = pin.getBatch();
     }
 
     public Position getPosition() {
@@ -128,25 +128,25 @@ public final class SliceView implements RowSource, AutoCloseable {
 
     private int readStore(IntSupplier read) {
         // The first call does nearly all the work, so that the writer does not wait for it.
-        absorbBatches();
+        updateOverlays();
         readLock.lock();
         try {
-            absorbBatches();
+            updateOverlays();
             return read.getAsInt();
         } finally {
             readLock.unlock();
         }
     }
 
-    private void absorbBatches() {
-        for (Batch batch = lastAbsorbed.getNext(); batch != null; batch = batch.getNext()) {
+    private void updateOverlays() {
+        for (Batch batch = lastOverlaidBatch.getNext(); batch != null; batch = batch.getNext()) {
             batch.getIndex().scanChanges(slot, (table, row, oldAddress, _) -> {
                 Overlay overlay = getOverlay(table);
                 if (overlay.rows().checkedAdd(row) && oldAddress != RowImages.ABSENT) {
                     overlay.addresses().put(row, oldAddress);
                 }
             });
-            lastAbsorbed = batch;
+            lastOverlaidBatch = batch;
         }
     }
 

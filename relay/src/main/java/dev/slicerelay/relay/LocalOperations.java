@@ -8,7 +8,7 @@ import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.DifferenceReport;
-import dev.slicerelay.ledger.Holdings;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
@@ -142,8 +142,8 @@ final class LocalOperations implements RelayOperations {
                         inRelay));
     }
 
-    private static void scanLedger(Ledger ledger, String officeId, Position position, Holdings.KeyConsumer consumer) {
-        if (!position.equals(Position.NONE) && !Holdings.scanKeys(ledger, officeId, position.horizon(), consumer)) {
+    private static void scanLedger(Ledger ledger, String officeId, Position position, PastSliceScanner.KeyConsumer consumer) {
+        if (!position.equals(Position.NONE) && !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), consumer)) {
             throw new IllegalStateException("the relay's log does not reach back to horizon " + position.horizon()
                     + " of office " + officeId + "; the office will be reconciled when it connects");
         }

@@ -6,9 +6,9 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.rules.Plan.OfficePlan;
-import dev.slicerelay.rules.Plan.RowCounts;
-import dev.slicerelay.rules.Plan.TablePlan;
+import dev.slicerelay.rules.RulesPlan.OfficePlan;
+import dev.slicerelay.rules.RulesPlan.RowCounts;
+import dev.slicerelay.rules.RulesPlan.TablePlan;
 import dev.slicerelay.source.LockWatchdog;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes a {@link Plan}. Offices are counted concurrently, each in one snapshot and in a transaction that is rolled back. */
+/** Computes a {@link RulesPlan}. Offices are counted concurrently, each in one snapshot and in a transaction that is rolled back. */
 public final class Planner {
     private static final int SAMPLE_SIZE = 3;
 
@@ -47,7 +47,7 @@ public final class Planner {
     }
 
     /** Plans the change from {@code installed} to {@code proposed} for {@code officeIds} or, if empty, for a sample. */
-    public static Plan createPlan(
+    public static RulesPlan createPlan(
             Source source, Definition proposed, @Nullable Definition installed, List<String> officeIds)
             throws SQLException {
         try (Connection connection = source.openConnection()) {
@@ -57,7 +57,7 @@ public final class Planner {
         }
     }
 
-    private Plan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
+    private RulesPlan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
         Table offices = proposed.schema().getTable(proposed.officesTable());
         String idColumn = "office."
                 + Name.quoteIdentifier(
@@ -77,7 +77,7 @@ public final class Planner {
                         .gather(Gatherers.mapConcurrent(SAMPLE_SIZE, this::planOffice))
                         .toList();
         Catalog catalog = CatalogReader.readCatalog(connection);
-        return new Plan(
+        return new RulesPlan(
                 offices.getDisplayName(),
                 allIds.size(),
                 IntStream.range(0, proposedTables.size())

@@ -37,7 +37,7 @@ final class SchemaBuilder {
         List<Long> roots = catalog.tables().keySet().stream()
                 .filter(ruleLines::containsKey)
                 .toList();
-        tableIds = TableGraph.findComponents(roots, this::visitTable).stream()
+        tableIds = ComponentFinder.findComponents(roots, this::visitTable).stream()
                 .flatMap(List::stream)
                 .toList();
         references = tableIds.stream()

@@ -146,7 +146,7 @@ public final class SliceQuery implements AutoCloseable {
 
     /** Computes the least fixed point of {@code steps}, each of which skips its first {@code consumedRowCounts} rows. */
     private void applySteps(List<Step> steps, Map<Step, Long> consumedRowCounts) throws SQLException {
-        List<List<Integer>> components = TableGraph.findComponents(
+        List<List<Integer>> components = ComponentFinder.findComponents(
                 steps.stream().map(Step::getTargetTable).toList(),
                 table -> steps.stream()
                         .filter(step -> step.getTargetTable() == table)

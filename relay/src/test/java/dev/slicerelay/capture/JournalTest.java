@@ -129,7 +129,7 @@ class JournalTest {
         try (TestFeed feed = TestFeed.start(database);
                 ExecutorService executor = Executors.newSingleThreadExecutor();
                 TcpProxy proxy = TcpProxy.start(port);
-                Source distant = Source.open(proxy.routeDatabase(database).jdbcUrl())) {
+                Source proxiedSource = Source.open(proxy.routeDatabase(database).jdbcUrl())) {
             Future<?> writer = executor.submit(() -> {
                 while (!stopped.get()) {
                     database.execute(
@@ -138,7 +138,7 @@ class JournalTest {
             });
             proxy.setDelay(Duration.ofMillis(25));
             try {
-                Position position = PinnedHorizon.runPinned(distant, PinnedHorizon::getPosition);
+                Position position = PinnedHorizon.runPinned(proxiedSource, PinnedHorizon::getPosition);
                 TestFeed.waitUntil(() -> feed.sink.getPosition().horizon() > position.horizon());
                 assertThat(feed.sink.getCommits())
                         .map(RecordingSink.Commit::position)

@@ -3,9 +3,9 @@ package dev.slicerelay.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.rules.Plan.OfficePlan;
-import dev.slicerelay.rules.Plan.RowCounts;
-import dev.slicerelay.rules.Plan.TablePlan;
+import dev.slicerelay.rules.RulesPlan.OfficePlan;
+import dev.slicerelay.rules.RulesPlan.RowCounts;
+import dev.slicerelay.rules.RulesPlan.TablePlan;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -38,7 +38,7 @@ final class PlannerTest {
 
     @Test
     void countsRecursiveSlicesOfSampleOffices() throws SQLException {
-        Plan plan = Planner.createPlan(fixture.getSource(), installed, null, List.of());
+        RulesPlan plan = Planner.createPlan(fixture.getSource(), installed, null, List.of());
         assertThat(plan.offices()).extracting(OfficePlan::officeId).containsExactly("1", "6", "11");
         // Employees 1 and 2 are only referenced, so they select neither employee 6 nor note 1.
         assertThat(plan.offices().getFirst().tables())
@@ -52,7 +52,7 @@ final class PlannerTest {
                 - {table: employee, parent_of: employee}
                 tables: {employee: {exclude_columns: [salary]}}
                 """).definition();
-        Plan plan = Planner.createPlan(fixture.getSource(), proposed, installed, List.of("1"));
+        RulesPlan plan = Planner.createPlan(fixture.getSource(), proposed, installed, List.of("1"));
         assertThat(plan.removedTables()).containsExactly("note");
         assertThat(plan.tables())
                 .containsExactly(new TablePlan(

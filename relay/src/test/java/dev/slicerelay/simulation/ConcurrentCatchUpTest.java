@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.RowKey;
-import dev.slicerelay.ledger.Holdings;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.relay.Replica;
 import java.io.IOException;
@@ -57,7 +57,7 @@ class ConcurrentCatchUpTest {
 
     private static Optional<Listing> listPreviousSlice(Ledger ledger, String officeId) {
         Listing listing = new Listing(officeId, Math.max(1, ledger.getHead().horizon() - 1), new ArrayList<>());
-        boolean isCovered = Holdings.scanKeys(
+        boolean isCovered = PastSliceScanner.scanKeys(
                 ledger,
                 officeId,
                 listing.horizon(),

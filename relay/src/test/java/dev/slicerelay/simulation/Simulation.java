@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.ledger.Holdings;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.relay.Replica;
@@ -92,7 +92,7 @@ final class Simulation implements AutoCloseable {
         }
         List<RowKey> keys = new ArrayList<>();
         if (source.getState(contents.ledger().getHead()).descendsFrom(source.getState(position))
-                && Holdings.scanKeys(
+                && PastSliceScanner.scanKeys(
                         contents.ledger(),
                         office.id,
                         position.horizon(),

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RefusalTest extends OfficeTestBase {
     @Test
-    void parksInsertAndHoldsChildrenUntilTheCauseIsGone() throws SQLException {
+    void parksInsertAndHoldsChildrenUntilTheCauseIsRemoved() throws SQLException {
         office.deliverChanges("+product|9|z|Leaving|null");
         office.addRefusal("product", "INSERT", "new.name = 'Bad'");
         auditOffice();

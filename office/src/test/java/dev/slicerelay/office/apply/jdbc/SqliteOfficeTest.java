@@ -101,7 +101,7 @@ class SqliteOfficeTest {
     }
 
     @Test
-    void storesValuesInFormsThatSqliteUnderstands() throws SQLException {
+    void storesValuesInSqliteCompatibleFormats() throws SQLException {
         office.setSchema(TestSchemas.parseSchema(
                 "event: at timestamp with time zone; done boolean; ratio real; amount numeric(10,2)"));
         office.deliverChanges("+event|2024-02-29 12:00:00.5+00|t|0.1|NaN", "+event|2024-02-29 12:00:00+00|f|NaN|2.50");

@@ -8,7 +8,7 @@ import java.util.List;
  * @param tables the replicated tables, parents first
  * @param removedTables the tables that only the installed rules reach
  */
-public record Plan(
+public record RulesPlan(
         String officesTable,
         long officeCount,
         List<TablePlan> tables,

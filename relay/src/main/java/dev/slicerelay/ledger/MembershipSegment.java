@@ -20,7 +20,7 @@ import java.util.TreeMap;
  * @param afterHorizon this and the later segments hold every event after that horizon
  * @param complete false if more events of {@code lastHorizon} follow in the next segment
  */
-record LogSegment(
+record MembershipSegment(
         Path file,
         long storeId,
         long id,
@@ -71,7 +71,7 @@ record LogSegment(
         }
     }
 
-    static LogSegment readFile(Path file) throws IOException {
+    static MembershipSegment readFile(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             return readHeader(file, readFooter(channel));
         }
@@ -111,8 +111,8 @@ record LogSegment(
                 ChecksummedBlocks.readBlock(channel, trailer.readFixedLong(), (int) trailer.readFixedLong()));
     }
 
-    private static LogSegment readHeader(Path file, ByteReader footer) {
-        return new LogSegment(
+    private static MembershipSegment readHeader(Path file, ByteReader footer) {
+        return new MembershipSegment(
                 file,
                 footer.readVarint(),
                 footer.readVarint(),

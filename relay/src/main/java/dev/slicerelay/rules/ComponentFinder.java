@@ -7,22 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Graph algorithms over tables. */
-final class TableGraph<T> {
+/** Finds the strongly connected components of a directed graph. */
+final class ComponentFinder<T> {
     private final Function<T, List<T>> getSuccessors;
     private final Map<T, Integer> lowLinks = new HashMap<>();
     private final List<T> stack = new ArrayList<>();
     private final List<List<T>> components = new ArrayList<>();
 
-    private TableGraph(Function<T, List<T>> getSuccessors) {
+    private ComponentFinder(Function<T, List<T>> getSuccessors) {
         this.getSuccessors = getSuccessors;
     }
 
     /** Returns the strongly connected components reachable from {@code roots}, successors first (Tarjan's algorithm). */
     static <T> List<List<T>> findComponents(Collection<T> roots, Function<T, List<T>> getSuccessors) {
-        TableGraph<T> graph = new TableGraph<>(getSuccessors);
-        roots.forEach(graph::visitNode);
-        return graph.components;
+        ComponentFinder<T> finder = new ComponentFinder<>(getSuccessors);
+        roots.forEach(finder::visitNode);
+        return finder.components;
     }
 
     /** Returns the lowest stack index that {@code node} reaches, or the maximum integer if its component is complete. */

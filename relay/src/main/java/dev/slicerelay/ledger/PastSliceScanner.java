@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Lists an office's slice at an earlier horizon: the current slice with the catch-up from that horizon undone. */
-public final class Holdings implements DifferenceSink {
+public final class PastSliceScanner implements DifferenceSink {
     private final Int2ObjectOpenHashMap<RoaringBitmap> notHeld = new Int2ObjectOpenHashMap<>();
     private final KeyConsumer consumer;
 
@@ -18,19 +18,19 @@ public final class Holdings implements DifferenceSink {
         void accept(int table, Supplier<byte[]> key);
     }
 
-    private Holdings(KeyConsumer consumer) {
+    private PastSliceScanner(KeyConsumer consumer) {
         this.consumer = consumer;
     }
 
     /** Visits the slice at {@code horizon}, or returns false if the ledger does not reach back that far. */
     public static boolean scanKeys(Ledger ledger, String officeId, long horizon, KeyConsumer consumer) {
-        Holdings holdings = new Holdings(consumer);
+        PastSliceScanner scanner = new PastSliceScanner(consumer);
         try (SliceView view = ledger.openView(officeId)) {
-            if (horizon < view.getPosition().horizon() && !ledger.writeCatchUp(view, horizon, false, holdings)) {
+            if (horizon < view.getPosition().horizon() && !ledger.writeCatchUp(view, horizon, false, scanner)) {
                 return false;
             }
             for (int table = 0; table < view.getSchema().tables().size(); table++) {
-                holdings.scanTable(view, table);
+                scanner.scanTable(view, table);
             }
             return true;
         }
