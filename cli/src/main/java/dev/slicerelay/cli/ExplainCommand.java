@@ -1,12 +1,10 @@
 package dev.slicerelay.cli;
 
-import dev.slicerelay.closure.RowExplanation;
-
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.RelayCommands;
-import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;

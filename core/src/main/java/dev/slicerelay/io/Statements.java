@@ -1,11 +1,11 @@
 package dev.slicerelay.io;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds and queries prepared statements, which the caller owns. */
 public final class Statements {

@@ -40,7 +40,13 @@ public interface Row {
         }
         int start = getOffset(column);
         int otherStart = other.getOffset(column);
-        return Arrays.equals(getArray(), start, start + getLength(column), other.getArray(), otherStart, otherStart + other.getLength(column));
+        return Arrays.equals(
+                getArray(),
+                start,
+                start + getLength(column),
+                other.getArray(),
+                otherStart,
+                otherStart + other.getLength(column));
     }
 
     /** Hashes the values. NULLs contribute nothing, so appending a nullable column changes no hash. */

@@ -1,16 +1,14 @@
 package dev.slicerelay.protocol;
 
-import dev.slicerelay.io.FileOperations;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

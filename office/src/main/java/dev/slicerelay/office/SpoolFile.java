@@ -1,7 +1,6 @@
 package dev.slicerelay.office;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.MessageCodec;
 import java.io.EOFException;
@@ -9,11 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
-import java.util.zip.CRC32C;
 
 /**
  * A temporary file of chunks, which the operating system deletes even if the process is killed.

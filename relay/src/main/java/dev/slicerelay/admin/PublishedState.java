@@ -1,7 +1,6 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;

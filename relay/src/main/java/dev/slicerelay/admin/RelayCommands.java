@@ -1,7 +1,6 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.closure.RowExplanation;
-
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.SecurityStore;
@@ -50,12 +49,8 @@ public final class RelayCommands {
         return officeIds;
     }
 
-    public RowExplanation explainRow(String officeId, String table, List<String> key)
-            throws IOException {
-        return requestValue(
-                listReadyRelays(),
-                new CommandRequest.Explain(officeId, table, key),
-                RowExplanation.class);
+    public RowExplanation explainRow(String officeId, String table, List<String> key) throws IOException {
+        return requestValue(listReadyRelays(), new CommandRequest.Explain(officeId, table, key), RowExplanation.class);
     }
 
     public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {

@@ -1,7 +1,6 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.closure.RowExplanation;
-
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import java.util.List;
@@ -31,8 +30,6 @@ public interface RelayOperations {
 
     /** The result of a verification, with at most the first 1,000 of {@code differenceCount} differences. */
     record Verification(long rowCount, long differenceCount, List<Difference> differences, boolean repaired) {}
-
-    
 
     RelayState getState();
 

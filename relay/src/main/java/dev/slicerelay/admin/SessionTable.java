@@ -1,8 +1,7 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,11 +1,10 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.FileOperations;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.source.Source;
@@ -134,7 +133,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         try (Connection connection = source.openConnection()) {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
             Sql.executeUpdate(connection, FileOperations.readResource(StatePublisher.class, "prune-state.sql"));
-            Sql.executeUpdate(connection, FileOperations.readResource(StatePublisher.class, "close-sessions.sql"), relay);
+            Sql.executeUpdate(
+                    connection, FileOperations.readResource(StatePublisher.class, "close-sessions.sql"), relay);
             sessions.markAllUnstored();
             while (!closed) {
                 publishChanges(connection, operations, true);

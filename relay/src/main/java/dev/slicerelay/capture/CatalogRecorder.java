@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -20,7 +19,8 @@ import java.util.Optional;
  * and all relays see each change at the same horizon.
  */
 final class CatalogRecorder {
-    private static final String APPEND_STATE = FileOperations.readResource(CatalogRecorder.class, "append-catalog-state.sql");
+    private static final String APPEND_STATE =
+            FileOperations.readResource(CatalogRecorder.class, "append-catalog-state.sql");
 
     private CatalogRecorder() {}
 

@@ -1,11 +1,9 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.source.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

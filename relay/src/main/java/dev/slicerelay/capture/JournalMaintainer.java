@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;

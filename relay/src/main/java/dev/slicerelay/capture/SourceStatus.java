@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;

@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,7 +11,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /** One partition of a {@link NetChange} on disk. The file disappears when it is closed or the process ends. */
 final class SpillFile implements Closeable {

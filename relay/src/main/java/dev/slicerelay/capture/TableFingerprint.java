@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -20,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  *     a writer can commit such a record after the type has changed.
  */
 record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, long firstReliableXid) {
-    private static final String READ_LEAVES = FileOperations.readResource(TableFingerprint.class, "read-fingerprints.sql");
-    private static final String READ_TYPE_VERSIONS = FileOperations.readResource(TableFingerprint.class, "read-type-versions.sql");
+    private static final String READ_LEAVES =
+            FileOperations.readResource(TableFingerprint.class, "read-fingerprints.sql");
+    private static final String READ_TYPE_VERSIONS =
+            FileOperations.readResource(TableFingerprint.class, "read-type-versions.sql");
 
     /**
      * A relation that stores rows.

@@ -2,7 +2,6 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.PostgresText;
-import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ChunkCodec;
@@ -12,9 +11,7 @@ final class RowTooLargeException extends RuntimeException {
     RowTooLargeException(Table table, byte[] image) {
         super("row "
                 + ExceptionEntry.formatLabel(
-                        table.getDisplayName(),
-                        PostgresText.formatKey(
-                                table, RowWriter.extractKey(table, image)))
+                        table.getDisplayName(), PostgresText.formatKey(table, RowWriter.extractKey(table, image)))
                 + " has " + image.length + " bytes, and the limit is " + ChunkCodec.MAX_ROW_BYTES
                 + "; shorten or delete it at the source, or exclude its largest column");
     }

@@ -1,7 +1,6 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.io.FileOperations;
-
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /** Byte ranges in a file, each followed by its CRC-32C. */
 final class ChecksummedBlocks {

@@ -1,7 +1,6 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.model.PostgresText;
-import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;

@@ -196,7 +196,8 @@ final class MembershipLog {
         lastSegmentId = id;
     }
 
-    private static void writeSegment(MembershipSegment segment, Collection<LogPartition> partitions, List<Path> expiredFiles) {
+    private static void writeSegment(
+            MembershipSegment segment, Collection<LogPartition> partitions, List<Path> expiredFiles) {
         try {
             for (Path file : expiredFiles) {
                 Files.deleteIfExists(file);

@@ -1,15 +1,12 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.io.FileOperations;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** Byte arrays that stay on the heap up to a total size, and go to a temporary file beyond it. Not thread-safe. */

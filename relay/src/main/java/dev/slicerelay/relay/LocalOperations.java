@@ -8,8 +8,8 @@ import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.DifferenceReport;
-import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
@@ -89,9 +89,8 @@ final class LocalOperations implements RelayOperations {
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
         contents.readLock().lock();
         try {
-            return
-                    contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
-            
+            return contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
+
         } finally {
             contents.readLock().unlock();
         }
@@ -142,8 +141,10 @@ final class LocalOperations implements RelayOperations {
                         inRelay));
     }
 
-    private static void scanLedger(Ledger ledger, String officeId, Position position, PastSliceScanner.KeyConsumer consumer) {
-        if (!position.equals(Position.NONE) && !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), consumer)) {
+    private static void scanLedger(
+            Ledger ledger, String officeId, Position position, PastSliceScanner.KeyConsumer consumer) {
+        if (!position.equals(Position.NONE)
+                && !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), consumer)) {
             throw new IllegalStateException("the relay's log does not reach back to horizon " + position.horizon()
                     + " of office " + officeId + "; the office will be reconciled when it connects");
         }

@@ -1,9 +1,8 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.io.FileOperations;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;

@@ -1,9 +1,8 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.io.FileOperations;
-
 import static dev.slicerelay.rules.Name.quoteIdentifier;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;

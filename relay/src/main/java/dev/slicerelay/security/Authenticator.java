@@ -1,7 +1,6 @@
 package dev.slicerelay.security;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;

@@ -1,7 +1,6 @@
 package dev.slicerelay.security;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;

@@ -1,9 +1,8 @@
 package dev.slicerelay.source;
 
-import dev.slicerelay.io.FileOperations;
-
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.FileOperations;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -1,8 +1,7 @@
 package dev.slicerelay.source;
 
-import dev.slicerelay.io.FileOperations;
-
 import com.zaxxer.hikari.HikariDataSource;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;

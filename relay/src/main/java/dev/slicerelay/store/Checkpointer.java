@@ -1,7 +1,6 @@
 package dev.slicerelay.store;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
@@ -10,7 +9,6 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

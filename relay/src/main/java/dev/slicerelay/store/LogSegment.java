@@ -1,7 +1,6 @@
 package dev.slicerelay.store;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
@@ -14,7 +13,6 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.zip.CRC32C;
 
 /**
  * One file of the image log: a sequence of frames, each a varint length, that many bytes and their CRC-32C. The checksum

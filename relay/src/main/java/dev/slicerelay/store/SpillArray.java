@@ -1,7 +1,6 @@
 package dev.slicerelay.store;
 
 import dev.slicerelay.io.FileOperations;
-
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
 import java.io.IOException;
@@ -11,9 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,7 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.closure.RowExplanation;
-
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.OfficeReport;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.RowKey;
-import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.relay.Replica;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -16,33 +16,42 @@ class ImportRulesTest {
 
     @Test
     void importsFollowThePathOfAChange() {
-        assertImportOrder("io", "model",
-                        "protocol",
-                        "source",
-                        "rules",
-                        "capture",
-                        "store",
-                        "closure",
-                        "ledger",
-                        "delivery",
-                        "security",
-                        "transport",
-                        "admin",
-                        "console",
-                        "relay",
-                        "cli");
+        assertImportOrder(
+                "io",
+                "model",
+                "protocol",
+                "source",
+                "rules",
+                "capture",
+                "store",
+                "closure",
+                "ledger",
+                "delivery",
+                "security",
+                "transport",
+                "admin",
+                "console",
+                "relay",
+                "cli");
     }
 
     @Test
     void officeImportsPointOneWay() {
         assertImportOrder(
-                "office.apply.sql", "office.apply.catalog", "office.apply.dialect", "office.apply.sqlite",
-                "office.apply.postgres", "office.apply.migration", "office.apply.rows", "office.apply.jdbc");
+                "office.apply.sql",
+                "office.apply.catalog",
+                "office.apply.dialect",
+                "office.apply.sqlite",
+                "office.apply.postgres",
+                "office.apply.migration",
+                "office.apply.rows",
+                "office.apply.jdbc");
     }
 
     /** Asserts that no package in {@code names} depends on a later one. */
     private static void assertImportOrder(String... names) {
-        String[] packages = Stream.of(names).map(name -> "dev.slicerelay." + name + "..").toArray(String[]::new);
+        String[] packages =
+                Stream.of(names).map(name -> "dev.slicerelay." + name + "..").toArray(String[]::new);
         for (int index = 0; index < packages.length - 1; index++) {
             noClasses()
                     .that()

@@ -1,15 +1,14 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.Polling;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,21 +79,24 @@ class ExtremeValuesTest {
     }
 
     @Test
-void oversizedRowIsNamedAndDeliveryResumesOnceItIsShortened() {
-fixture.allowWarning("and the limit is");
-fixture.commitSql(SCHEMA);
-fixture.installRules(RULES);
-fixture.getCluster().startRelay();
-fixture.getCluster().startOffice("1", DatabaseKind.SQLITE);
-fixture.awaitExactSlices();
+    void oversizedRowIsNamedAndDeliveryResumesOnceItIsShortened() {
+        fixture.allowWarning("and the limit is");
+        fixture.commitSql(SCHEMA);
+        fixture.installRules(RULES);
+        fixture.getCluster().startRelay();
+        fixture.getCluster().startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
 
-fixture.commitSql("INSERT INTO sample (id, body) VALUES (7, repeat('x', 129 << 20))");
-Polling.waitUntil("status names the row", ClusterFixture.TIMEOUT, () -> fixture.readJson("status").at("/offices/0/error").asText().startsWith("row sample(7) has"));
-fixture.commitSql("UPDATE sample SET body = 'short'");
-fixture.awaitExactSlices();
-}
+        fixture.commitSql("INSERT INTO sample (id, body) VALUES (7, repeat('x', 129 << 20))");
+        Polling.waitUntil(
+                "status names the row",
+                ClusterFixture.TIMEOUT,
+                () -> fixture.readJson("status").at("/offices/0/error").asText().startsWith("row sample(7) has"));
+        fixture.commitSql("UPDATE sample SET body = 'short'");
+        fixture.awaitExactSlices();
+    }
 
-/** The driver closes a connection whose DateStyle is not ISO, so the block restores it. */
+    /** The driver closes a connection whose DateStyle is not ISO, so the block restores it. */
     private static String formatWithSettings(String timeZone, String dateStyle, String intervalStyle, String sql) {
         return "DO $$ BEGIN SET TimeZone = '" + timeZone + "'; SET DateStyle = '" + dateStyle
                 + "'; SET IntervalStyle = " + intervalStyle + "; SET extra_float_digits = -3; " + sql

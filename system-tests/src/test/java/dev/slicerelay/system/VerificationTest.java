@@ -1,14 +1,15 @@
 package dev.slicerelay.system;
 
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
-import java.util.stream.IntStream;
 import dev.slicerelay.testkit.Polling;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** {@code verify} finds the differences that nothing else has noticed. */
 class VerificationTest {
@@ -20,13 +21,16 @@ class VerificationTest {
         fixture.allowWarning("differs from (its slice|the source)");
         ShopSchema.install(fixture);
         fixture.getCluster().startRelay();
-        Database office = fixture.getCluster().startOffice("1", DatabaseKind.POSTGRESQL).getDatabase();
+        Database office =
+                fixture.getCluster().startOffice("1", DatabaseKind.POSTGRESQL).getDatabase();
         fixture.awaitExactSlices();
 
         // The setting suppresses the notification that would start an audit.
         office.execute("SET slicerelay.applying = on; UPDATE customer SET name = 'edited' WHERE id = 1");
         assertOutput(1, "customer +1 +changed +office", "verify");
-        Polling.waitUntil("the office is repaired", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "the office is repaired",
+                ClusterFixture.TIMEOUT,
                 () -> office.queryLong("SELECT count(*) FROM customer WHERE name = 'edited'") == 0);
 
         office.execute("SET slicerelay.applying = on; UPDATE customer SET name = 'edited' WHERE id = 2");
@@ -34,9 +38,13 @@ class VerificationTest {
         fixture.awaitExactSlices();
 
         fixture.commitSql("UPDATE customer SET name = 'unrecorded' WHERE id = 7;"
-                + IntStream.range(0, 4).mapToObj(segment -> "DELETE FROM slicerelay.journal_" + segment).collect(Collectors.joining(";")));
+                + IntStream.range(0, 4)
+                        .mapToObj(segment -> "DELETE FROM slicerelay.journal_" + segment)
+                        .collect(Collectors.joining(";")));
         assertOutput(1, "customer +7 +changed +relay", "verify");
-        Polling.waitUntil("the rebuilt relay has repaired the office", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "the rebuilt relay has repaired the office",
+                ClusterFixture.TIMEOUT,
                 () -> office.queryLong("SELECT count(*) FROM customer WHERE name = 'unrecorded'") == 1);
     }
 

@@ -1,7 +1,5 @@
 package dev.slicerelay.testkit;
 
-import java.util.function.LongConsumer;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** A loopback TCP proxy that injects network faults. Settings apply at once, to open connections too. Thread-safe. */
 public final class TcpProxy implements AutoCloseable {
@@ -29,7 +28,7 @@ public final class TcpProxy implements AutoCloseable {
     private final int targetPort;
     private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
     private final AtomicLong downstreamByteCount = new AtomicLong();
-    
+
     private volatile long blackholeThreshold = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
     private volatile long bytesPerSecond = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.catalog;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -9,7 +10,6 @@ import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
-import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Operation;

@@ -1,15 +1,14 @@
 package dev.slicerelay.office.apply.catalog;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
-import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -212,9 +211,7 @@ public final class BoundTable {
         Row after = parseImage(newImage);
         BitSet changed = new BitSet();
         for (int column = 0; column < before.getColumnCount(); column++) {
-            changed.set(
-                    column,
-                    !before.hasEqualValue(after, column));
+            changed.set(column, !before.hasEqualValue(after, column));
         }
         return changed;
     }

@@ -11,7 +11,6 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;

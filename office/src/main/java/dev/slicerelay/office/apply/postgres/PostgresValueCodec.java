@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;

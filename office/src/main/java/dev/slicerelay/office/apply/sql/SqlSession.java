@@ -1,14 +1,12 @@
 package dev.slicerelay.office.apply.sql;
 
-import dev.slicerelay.io.Statements;
-
 import dev.slicerelay.io.RowMapper;
+import dev.slicerelay.io.Statements;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

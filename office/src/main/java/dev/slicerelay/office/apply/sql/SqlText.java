@@ -1,15 +1,8 @@
 package dev.slicerelay.office.apply.sql;
 
 import dev.slicerelay.io.FileOperations;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;

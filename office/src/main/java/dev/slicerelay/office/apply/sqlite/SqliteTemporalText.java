@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.sqlite;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ValueKind;
