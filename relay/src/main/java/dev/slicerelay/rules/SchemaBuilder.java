@@ -136,6 +136,7 @@ final class SchemaBuilder {
         Origin origin = requireNonNull(origins.get(tableId));
         requireCapturable(table, origin);
         requireDistinctOfficeNames(table, origin);
+        requireStableValues(table, origin);
         for (Reference key : table.references()) {
             String description = "foreign key " + key.name();
             excluded.requireIncluded(table, key.childColumnIds(), description);
@@ -187,6 +188,19 @@ final class SchemaBuilder {
                     "has neither a primary key nor a NOT NULL unique key; add one with ALTER TABLE "
                             + table.getDisplayName() + " ADD PRIMARY KEY (...)");
         }
+    }
+
+    private void requireStableValues(SourceTable table, Origin origin) {
+        getIncludedColumns(table)
+                .filter(column -> column.type().isObjectName())
+                .findFirst()
+                .ifPresent(column -> {
+                    throw origin.createError(
+                            table,
+                            "has the column " + column.name() + " of type "
+                                    + column.type().name()
+                                    + ", whose value changes without a write when the object is renamed; change it to text, or list it under exclude_columns");
+                });
     }
 
     private void requireDistinctOfficeNames(SourceTable table, Origin origin) {

@@ -63,6 +63,12 @@ record SourceType(String name, boolean composite, List<String> enumLabels) {
         return STRING_TYPES.contains(name);
     }
 
+    /** Returns whether the text of a value is the current name of a catalog object. */
+    boolean isObjectName() {
+        return name.matches(
+                "(aclitem|reg(class|collation|config|dictionary|namespace|oper|operator|proc|procedure|role|type))(\\[])?");
+    }
+
     boolean isExactNumber() {
         return getKind() == ValueKind.INTEGER || getKind() == ValueKind.NUMERIC;
     }

@@ -129,7 +129,7 @@ class RowCaptureTest {
     void imagesDoNotDependOnWriterSettings() throws Exception {
         database.execute("""
                 CREATE TABLE basic (at timestamptz PRIMARY KEY, day date, local timestamp, ratio float8, small float4);
-                CREATE TABLE extended (at timestamptz PRIMARY KEY, span interval, data bytea, period tstzrange, times timestamptz[], target regclass)""");
+                CREATE TABLE extended (at timestamptz PRIMARY KEY, span interval, data bytea, period tstzrange, times timestamptz[])""");
         TestFeed.installRules(database, TestFeed.formatRules("basic", "extended"));
         try (TestFeed feed = TestFeed.start(database)) {
             // The JDBC driver refuses a session whose DateStyle is not ISO, so the settings are local to a function.
@@ -138,7 +138,7 @@ class RowCaptureTest {
                     SET extra_float_digits = -5 SET IntervalStyle = iso_8601 SET bytea_output = escape AS $$
                         INSERT INTO basic SELECT at, at, at, pi(), pi()
                             FROM unnest('{2024-02-03 04:05:06.789Z, 1800-01-01Z, 0044-03-15 10:00Z BC, infinity}'::timestamptz[]) at;
-                        INSERT INTO extended SELECT at, '1 day -2 hours', '\\x00ff41', tstzrange(at, NULL), ARRAY[at], 'basic' FROM basic;
+                        INSERT INTO extended SELECT at, '1 day -2 hours', '\\x00ff41', tstzrange(at, NULL), ARRAY[at] FROM basic;
                     $$;
                     SELECT write_rows()""");
             feed.assertCopies();

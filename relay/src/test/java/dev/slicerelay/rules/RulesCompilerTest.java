@@ -186,6 +186,8 @@ final class RulesCompilerTest {
             ALTER TABLE invoice_1 SET UNLOGGED | has the partition invoice_1, which is unlogged
             CREATE TABLE old_account () INHERITS (account) | table account has inheritance children
             ALTER TABLE product ADD "Price" int | the columns price and Price
+            ALTER TABLE product ADD origin regclass | has the column origin of type regclass
+            ALTER TABLE product ADD owners regrole[] | has the column owners of type regrole[]
             ALTER TABLE product RENAME TO sqlite_product | which office databases reserve
             CREATE EXTENSION citext; ALTER TABLE invoice ALTER code TYPE citext; ALTER TABLE product ALTER code TYPE citext | has type public.citext
             CREATE COLLATION folded (provider = icu, locale = 'und', deterministic = false); ALTER TABLE product ADD a text COLLATE folded UNIQUE, ADD b text COLLATE folded REFERENCES product (a) | nondeterministic collation folded
