@@ -28,11 +28,12 @@ covered either; `ConcurrentCatchUpTest` uses real threads for the most important
 | Found by | Bug | Fix |
 |---|---|---|
 | Reading; reproduced by `ConcurrentCatchUpTest` | The write lock was released before the membership log had the batch. A concurrent catch-up skipped gains and take-backs. | A catch-up waits until the log has its horizon. |
-| Reading; reproduced by 2 of 1,000 seeds once offices could forget their position | A plan made for one database without a position was continued for another, which then committed a wrong slice. | Such a plan continues only for the same spool, or as a full load into an empty database. |
-| 2 of the first 1,000 seeds | A repair does not move the position, so it was sent again after a lost acknowledgement, with keys that the office no longer held. | A repair continues only for the same spool. |
+| Reading; reproduced by 2 of 1,000 seeds once offices could forget their position | A plan made for one database without a position was continued for another, which then committed a wrong slice. | A special case, later replaced by the last fix below. |
+| 2 of the first 1,000 seeds | A repair does not move the position, so it was sent again after a lost acknowledgement, with keys that the office no longer held. | The same. |
 | Reading; 1 of 1,000 seeds then failed P3 without routine audits | A link that broke between an audit and its repair lost the office's audit request. | The office repeats the request unless a commit followed the inspection. |
 | 2 of 1,000 seeds | `verify` without `--repair` cleared the audit request and left the difference. | Every audit that finds a difference leads to a repair. `--repair` waits for it. |
 | 1 of 20,004 seeds | A comparison that continued on a new connection cleared the request for a row edited after it had begun. | Only an inspection that starts with whole tables clears the request. |
+| 1 of 10,002 seeds | A plan made for an edited database was sent again after that file was replaced by a backup at the same position. | A reconciliation has one id for its inspections and its transfer, and continues only if Hello names it. |
 
 The first 100 seeds passed but said little about catch-ups: offices were created and deleted so often that there were nine
 reconciliations for each catch-up. Three quarters of the seeds now touch the offices table rarely or never.
@@ -52,5 +53,6 @@ reconciliations for each catch-up. Three quarters of the seeds now touch the off
 
 ## Runs
 
-Seeds 0 to 10,001 passed. Seeds 10,002 to 20,003 found the last bug above. They held about 257,000 live deliveries, 16,000
+Seeds 0 to 10,001 passed after the first five fixes. Seeds 10,002 to 20,003 found the last two bugs, in two runs, and then
+passed. Such a run takes five minutes on 8 cores, and holds about 257,000 live deliveries, 16,000
 catch-ups, 61,000 reconciliations, 48,000 resumed transfers, 31,000 spilled plans and 1,400 damaged stores.

@@ -22,7 +22,7 @@ public sealed interface Message {
      * Opens an office's session.
      *
      * @param schemaHash {@link SchemaCodec#hashSchema} of the office's stored schema, or 0
-     * @param transferId the delivery that the office has partly spooled, or 0
+     * @param transferId the delivery that the office has partly spooled, else its last inspection since its last commit, or 0
      * @param spooledChunkCount the number of chunks of that delivery in the spool
      */
     record Hello(

@@ -56,6 +56,10 @@ public final class OfficeSession implements AutoCloseable {
     private boolean mayAwaitRepair;
 
     private boolean auditInterrupted;
+
+    /** The last inspection since the last commit, or 0. Hello names it, so that its reconciliation can continue. */
+    private long lastInspectionId;
+
     private long nextReportMillis;
     private long nextRetryMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
@@ -121,7 +125,7 @@ public final class OfficeSession implements AutoCloseable {
                 secret,
                 report,
                 schema == null ? 0 : SchemaCodec.hashSchema(schema),
-                transfer == null ? 0 : transfer.id(),
+                transfer == null ? lastInspectionId : transfer.id(),
                 spool.getChunkCount()));
     }
 
@@ -304,6 +308,7 @@ public final class OfficeSession implements AutoCloseable {
         discardTransfer();
         error = "";
         mayAwaitRepair = inspector != null;
+        lastInspectionId = 0;
         listener.onApplied(delivery);
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
@@ -321,6 +326,10 @@ public final class OfficeSession implements AutoCloseable {
         if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
             endInspection();
             cancelStreaming();
+            if (reception == null) {
+                discardTransfer();
+            }
+            lastInspectionId = request.inspectionId();
             mayAwaitRepair = true;
             // A comparison that continues from an earlier connection misses the edits made since it began.
             auditInterrupted = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);

@@ -100,7 +100,7 @@ final class DeliveryLoop {
                 beginTransfer(transfer, hello.transferId() == transfer.getId() ? hello.spooledChunkCount() : 0);
                 continueTransfer(transfer);
             } else if (previous instanceof Work.Comparing(Reconciliation reconciliation)
-                    && !position.equals(Position.NONE)
+                    && hello.transferId() == reconciliation.getId()
                     && canContinue(reconciliation.getGeneration(), reconciliation.getFrom())) {
                 continueWork(previous);
             } else {
@@ -211,7 +211,7 @@ final class DeliveryLoop {
                     return comparing;
                 }
                 comparing.close();
-                return createSending(reconciliation.getFrom(), runtime.createId(), reconciliation.getPhase(), plan);
+                return createSending(reconciliation.getFrom(), reconciliation.getId(), reconciliation.getPhase(), plan);
             });
         }
     }
@@ -281,7 +281,7 @@ final class DeliveryLoop {
                 phase = reconciliation.getPhase();
                 if (inspection == null) {
                     auditor.cancelAudit();
-                    inspection = new Inspection(link, runtime.createId());
+                    inspection = new Inspection(link, reconciliation.getId());
                 }
                 enterState(State.AWAITING_ANSWER);
                 inspection.sendQuery(reconciliation.getQuery());
@@ -384,7 +384,7 @@ final class DeliveryLoop {
     }
 
     private Reconciliation createReconciliation() {
-        return new Reconciliation(generation, context.officeId(), position);
+        return new Reconciliation(generation, context.officeId(), position, runtime.createId());
     }
 
     private Work createSending(Position from, long transferId, Phase transferPhase, Plan plan) {

@@ -16,11 +16,13 @@ final class Reconciliation implements AutoCloseable {
     private final Generation generation;
     private final String officeId;
     private final Position from;
+    private final long id;
     private final PlanBuilder builder;
     private @Nullable SliceView view;
     private @Nullable Comparison comparison;
 
-    Reconciliation(Generation generation, String officeId, Position from) {
+    Reconciliation(Generation generation, String officeId, Position from, long id) {
+        this.id = id;
         this.generation = generation;
         this.officeId = officeId;
         this.from = from;
@@ -29,6 +31,11 @@ final class Reconciliation implements AutoCloseable {
 
     Generation getGeneration() {
         return generation;
+    }
+
+    /** Returns the id of its inspections and of the transfer that follows them. */
+    long getId() {
+        return id;
     }
 
     Position getFrom() {

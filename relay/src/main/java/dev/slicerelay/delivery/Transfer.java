@@ -75,15 +75,9 @@ final class Transfer implements AutoCloseable {
 
     /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */
     boolean isResumableBy(Message.Hello hello) {
-        if (id == 0 || hello.transferId() == id) {
-            return id != 0;
-        }
-        if (from.equals(Position.NONE)) {
-            // Without a position, the database may be another one than the plan was made for.
-            return phase == SessionStatus.Phase.LOADING && hello.report().rowCount() == 0;
-        }
-        // The position does not show whether the office has already applied a repair.
-        return !from.equals(getTarget());
+        // A plan from an inventory fits only the database that was inspected, and a position does not identify that.
+        boolean isFromInventory = phase == SessionStatus.Phase.RECONCILING || phase == SessionStatus.Phase.LOADING;
+        return id != 0 && (hello.transferId() == id || !isFromInventory);
     }
 
     /** Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}. */
