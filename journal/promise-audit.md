@@ -1,0 +1,68 @@
+# Independent audit of the promises
+
+## Problem
+
+The [fault test](fault-test.md) orders commits with a lock, so it exercises the rules at a few dozen commits a second. It
+has no refused rows, and on one machine it cannot drop unsynced writes. An auditor who wrote none of the product checked
+the [guarantees](../docs/guarantees.md) with a second recorder and checker, which are not in the repository.
+
+## Method
+
+Six 4-core virtual machines: a PostgreSQL 15 source, three relays, and two with two SQLite offices and one PostgreSQL
+office each. Ten writers committed about 1,500 transactions a second on 41,000 rows: reassignments of accounts, invoices
+and a 20,000-row list, key changes, cascading deletes, reinsertions and reference cycles. One writer committed
+asynchronously, and one kept transactions open and rolled some back. Three offices refused some accounts and had a local
+table that referenced invoices.
+
+There is no commit lock. Each transaction increments its writer's row in a table that every office holds, so an office
+snapshot carries a vector clock. The auditor's triggers record each row change. The checker replays exactly the
+transactions of that clock, computes the slice and compares every value.
+
+| Promise | Check |
+|---|---|
+| P1 | Every reference in every snapshot read has its parent, local references included. |
+| P2, P4 | The snapshot equals the slice of its clock, each replayed change follows its predecessor, and no version decreases. |
+| P3 | Time from the end of writes until a reader sees the final state |
+| P5 | The differing rows are exactly the listed exceptions, and each has its documented cause. `parked list` equals the office's list. Entries clear within 30 s without a request. |
+| P6 | No snapshot has a row outside the slice. No office file contains the marker that an excluded column and another office's rows hold. |
+| Acknowledged deliveries are durable | After a power loss or a kill, and before the office restarts, its database has the last delivery that it logged. |
+| A rule change is one transaction | Each snapshot fits one version of the rules, in rising order. |
+| Local rows survive; capture fails no writer; nodes recover unaided | Row counts, writers' errors, and no action other than restarting processes |
+
+The checker reported each of seven kinds of damage planted in a record. Readers saw at least 70% of the deliveries. Network
+traffic was not inspected, so P6 on the wire rests on `SliceIsolationTest`. The longest disconnection was 55 s. Source
+restores, credentials and large slices were not audited.
+
+## Results
+
+| Commit | Faults | Transactions | States checked | Wrong | Slowest convergence |
+|---|---|---|---|---|---|
+| 88bd027 | One-way and full partitions, delay with loss and reordering, pauses, kills, a relay disk wipe, power loss on each kind of node and on all at once, a rule change, a return at 10 Mbit/s | 383,950 | 6,609 | 0 | 3.6 s |
+| 6284d3f | 42 at random, with 12 power losses, relay disk rollbacks and two rule changes | 348,540 | 5,863 | 0 | under 0.1 s |
+| bbe4afe's change | Source power loss behind a partition, which lost 15 asynchronous commits; clock steps of 2 h; full disks; two rule changes; all relays down | 106,240 | 4,218 | 0 | 28.1 s, of which 21 s had no relay |
+| 27d9fdf | Two rule changes, power loss on both office machines and on all relays, of which one returned | 107,969 | 1,543 | 0 | 12.9 s, with the relay's start |
+
+In the third run, the backward clock step stopped eight of the auditor's own writers, so its later faults met little
+load. The fourth run repeats those under full load, except the full disks.
+
+The fault test's roles ran beside the second run: 3,752 states, none wrong, but one relay failed on a warning. That was a
+product bug. Dropping the trigger of a table that the rules no longer reach waits for the table's readers, and the timeout
+was reported as blocked capture. It also made commands such as `wait` fail. The drop is now optional (bbe4afe).
+
+The fault test then passed beside the fourth run, with 1,990 states.
+
+Two recoveries were slow, though within P3. Deliveries resumed 15 s after a source that had lost power silently became
+reachable, as the relays waited for their 30 s socket timeout. A rule change paused deliveries for 24 s with round trips
+of about 80 ms, 2% loss and faults on two relays: a rebuild took 10 s there, against 1 s without delay.
+
+## Review of the fault test
+
+| Change after a false alarm | As strict? |
+|---|---|
+| The oracle follows renames (2d82e78) | Yes. It uses the source's object ids and the documented behavior, and still compares every row. |
+| It ignores `char(n)` padding (cd7a43b) | Yes, by the contract, since PostgreSQL finds the values equal. Lost spaces in `text` are still reported. |
+| It ignores the spelling of the smallest reals (cd7a43b) | Not quite: it also accepted a `double precision` below 1e-42 rounded to `real`. The allowance now covers one or two digits only. |
+| Checksum warnings are allowed after a bit flip (1fca60e) | Stricter without flips, where warnings of damage used to be allowed. With a flip, the allowance covers every relay for the whole run, so runs without flips remain necessary. State checks are unchanged. |
+
+Readers' errors were all ignored; a corrupt SQLite file now fails the run. These gaps remain: convergence during a run
+trusts the product's `wait`, and the oracle ignores trailing zeros in `text` that looks like a decimal.
