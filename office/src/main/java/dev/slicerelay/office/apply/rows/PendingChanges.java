@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +48,6 @@ public final class PendingChanges implements AutoCloseable {
     private static final int MAX_BATCH_ROWS = 1024;
     private static final int MAX_BATCH_BYTES = 1024 * 1024;
     private static final int MAX_IDLE_PAGE_COUNT = 256;
-    private static final int FILTER_BIT_COUNT = 1 << 23;
     private static final String PUT_CHANGE = SqlText.loadResource("put-change");
     private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
     private static final String SELECT_CHANGE =
@@ -58,8 +59,8 @@ public final class PendingChanges implements AutoCloseable {
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
     private final BitSet tablesWithUpserts = new BitSet();
-    /** A Bloom filter of the labels, blockers and referenced values of the changes. It is cleared when there are none. */
-    private BitSet filter = new BitSet();
+    /** The labels, blockers and referenced values of the changes. It is cleared when there are none. */
+    private BloomFilter filter = new BloomFilter();
 
     private final long[] committedCounts = new long[State.values().length];
     private Map<Integer, List<Reference>> referencesByParent = Map.of();
@@ -91,23 +92,17 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Returns false if the row with {@code label} has no change and blocks none. */
     boolean mayInvolveRow(String label) {
-        return mayContain(requireNonNull(hashLabel(label)));
+        return filter.mayContainHash(requireNonNull(hashLabel(label)));
     }
 
     /** Returns false if no insert or update has the referenced {@code value}. */
     boolean mayProvideValue(byte[] value) {
-        return mayContain(Hashing.hashBytes(value));
-    }
-
-    private boolean mayContain(long hash) {
-        return filter.get((int) hash & (FILTER_BIT_COUNT - 1))
-                && filter.get((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+        return filter.mayContainHash(Hashing.hashBytes(value));
     }
 
     private @Nullable Long addToFilter(@Nullable Long hash) {
         if (hash != null) {
-            filter.set(hash.intValue() & (FILTER_BIT_COUNT - 1));
-            filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BIT_COUNT - 1));
+            filter.addHash(hash);
         }
         return hash;
     }
@@ -315,7 +310,7 @@ public final class PendingChanges implements AutoCloseable {
         sql.executeUpdate("COMMIT");
         inTransaction = false;
         if (tablesWithChanges.isEmpty()) {
-            filter = new BitSet();
+            filter = new BloomFilter();
             if (sql.queryLong("PRAGMA page_count") > MAX_IDLE_PAGE_COUNT) {
                 close();
             }
@@ -324,7 +319,7 @@ public final class PendingChanges implements AutoCloseable {
 
     public void rollbackTransaction() throws SQLException {
         if (inTransaction) {
-            SqliteDialect.rollbackSession(getSession());
+            SqliteSessions.rollbackSession(getSession());
             inTransaction = false;
         }
     }
@@ -341,7 +336,7 @@ public final class PendingChanges implements AutoCloseable {
     private SqlSession getSession() throws SQLException {
         SqlSession current = session;
         if (current == null) {
-            current = SqliteBackend.openSession("file:");
+            current = SqliteSessions.openSession("file:");
             current.executeScript("pending-changes");
             session = current;
             referencesByParent = Reference.listReferences(schema).stream()

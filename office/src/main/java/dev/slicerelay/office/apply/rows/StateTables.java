@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class StateTables {
     private static final Logger LOG = LoggerFactory.getLogger(StateTables.class);
     private static final int FORMAT_VERSION = 1;
-    private static final Pattern ESCAPED_CHARACTER = Pattern.compile("[\\\\\\P{ASCII}]");
-    private static final Pattern ESCAPE_SEQUENCE = Pattern.compile("\\\\\\+((?:0\\p{XDigit}|10)\\p{XDigit}{4})");
     private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, image, NULL, state, reason, blocker, definite FROM _slicerelay_exception";
@@ -198,19 +196,13 @@ public final class StateTables {
     /** A row may have been refused because the database's encoding lacks a character of its key. */
     private String escapeText(String text) {
         return escapesText
-                ? ESCAPED_CHARACTER
-                        .matcher(text)
-                        .replaceAll(match -> "\\\\+"
-                                + HexFormat.of().toHexDigits(match.group().codePointAt(0), 6))
+                ? AsciiEscapes.escapeText(text)
                 : text;
     }
 
     private String unescapeText(String text) {
         return escapesText
-                ? ESCAPE_SEQUENCE
-                        .matcher(text)
-                        .replaceAll(match ->
-                                Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(match.group(1)))))
+                ? AsciiEscapes.unescapeText(text)
                 : text;
     }
 

@@ -26,7 +26,6 @@ public final class SqliteBackend implements Backend {
     /** A live delivery writes a page per row. This halves its bytes, and 1,024 would slow large deliveries by a third. */
     private static final int PAGE_BYTES = 2048;
 
-    private static final int BUSY_TIMEOUT_MILLIS = 5000;
     /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
     private static final int WRITER_CACHE_KIB = 1024;
 
@@ -75,32 +74,11 @@ public final class SqliteBackend implements Backend {
         throw new ConfigurationException("another office process is using the database " + file);
     }
 
-    /** Opens a connection whose transactions are controlled by SQL statements alone. */
-    public static SqlSession openSession(String location, String... setupStatements) throws SQLException {
-        SQLiteConfig config = new SQLiteConfig();
-        config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-        config.setGetGeneratedKeys(false);
-        config.setOpenMode(SQLiteOpenMode.NOMUTEX);
-        SqlSession session = new SqlSession(JDBC.createConnection(JDBC.PREFIX + location, config.toProperties()));
-        try {
-            // In auto-commit mode the driver tries BEGIN and COMMIT after every statement.
-            session.getConnection().setAutoCommit(false);
-            session.executeSql("COMMIT");
-            for (String sql : setupStatements) {
-                session.executeSql(sql);
-            }
-            return session;
-        } catch (SQLException e) {
-            session.close();
-            throw e;
-        }
-    }
-
     @Override
     public Dialect openWriter() throws SQLException {
         String location = file.toUri().toString();
         try {
-            SqlSession session = openSession(
+            SqlSession session = SqliteSessions.openSession(
                     location,
                     "PRAGMA page_size = " + PAGE_BYTES,
                     "PRAGMA journal_mode = WAL",
@@ -121,7 +99,7 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        SqlSession session = openSession(
+        SqlSession session = SqliteSessions.openSession(
                 file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
         return new SqliteDialect(session, surrogates, null);
     }

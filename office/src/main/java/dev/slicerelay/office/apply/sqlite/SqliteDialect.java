@@ -28,7 +28,7 @@ import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
 /** Transactions and errors of a SQLite office database. */
-public final class SqliteDialect implements Dialect {
+final class SqliteDialect implements Dialect {
     private static final Pattern TRIGGER_ROLLBACK =
             Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
@@ -242,13 +242,7 @@ public final class SqliteDialect implements Dialect {
     @Override
     public void rollbackTransaction() throws SQLException {
         permit.releasePermit();
-        rollbackSession(session);
-    }
-
-    /** An error may have ended the transaction already. SAVEPOINT then opens one, so that ROLLBACK always succeeds. */
-    public static void rollbackSession(SqlSession session) throws SQLException {
-        session.executeSql("SAVEPOINT _slicerelay");
-        session.executeSql("ROLLBACK");
+        SqliteSessions.rollbackSession(session);
     }
 
     @Override

@@ -97,7 +97,7 @@ public final class WalCheckpointer implements AutoCloseable {
 
     private void runPass() {
         runOrWarn(() -> {
-            try (SqlSession session = SqliteBackend.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
+            try (SqlSession session = SqliteSessions.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
                 // Each round copies the commits made during the previous one, which leaves less for the writer.
                 for (int round = 0; round < ROUND_COUNT; round++) {
                     session.executeSql(CHECKPOINT);

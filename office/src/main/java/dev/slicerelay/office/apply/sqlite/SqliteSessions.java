@@ -1,0 +1,42 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import java.sql.SQLException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+
+import org.sqlite.JDBC;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
+
+/** Opens and rolls back SQLite connections, to an office database or to a temporary one. */
+public final class SqliteSessions {
+    private static final int BUSY_TIMEOUT_MILLIS = 5000;
+
+    private SqliteSessions() {}
+
+    /** Opens a connection whose transactions are controlled by SQL statements alone. */
+    public static SqlSession openSession(String location, String... setupStatements) throws SQLException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+        config.setGetGeneratedKeys(false);
+        config.setOpenMode(SQLiteOpenMode.NOMUTEX);
+        SqlSession session = new SqlSession(JDBC.createConnection(JDBC.PREFIX + location, config.toProperties()));
+        try {
+            // In auto-commit mode the driver tries BEGIN and COMMIT after every statement.
+            session.getConnection().setAutoCommit(false);
+            session.executeSql("COMMIT");
+            for (String sql : setupStatements) {
+                session.executeSql(sql);
+            }
+            return session;
+        } catch (SQLException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    /** An error may have ended the transaction already. SAVEPOINT then opens one, so that ROLLBACK always succeeds. */
+    public static void rollbackSession(SqlSession session) throws SQLException {
+        session.executeSql("SAVEPOINT _slicerelay");
+        session.executeSql("ROLLBACK");
+    }
+}
