@@ -52,7 +52,7 @@ final class PlanCommand extends SourceCommand {
 
     private static @Nullable Definition findInstalledDefinition(Source source) throws SQLException {
         try {
-            return Installation.readBindings(source).isEmpty() ? null : Installation.readDefinition(source);
+            return Installation.hasRules(source) ? Installation.readDefinition(source) : null;
         } catch (ConfigurationException e) {
             LoggerFactory.getLogger(PlanCommand.class)
                     .warn(

@@ -26,7 +26,7 @@ final class CatalogRecorder {
 
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
     static void recordCatalog(Source source, Duration retryTimeout) throws SQLException {
-        try (Connection snapshot = Sessions.openSnapshotSession(source);
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source);
                 Connection writer = source.openConnection()) {
             Triggers triggers = new Triggers(writer, retryTimeout);
             boolean recorded = false;

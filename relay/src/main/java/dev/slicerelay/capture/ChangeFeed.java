@@ -101,7 +101,7 @@ public final class ChangeFeed implements AutoCloseable {
     private void runFeed() {
         String settings = FileOperations.readResource(ChangeFeed.class, "feed-settings.sql");
         while (!isClosed()) {
-            try (Connection connection = Sessions.openSession(source, settings)) {
+            try (Connection connection = CaptureConnections.openConnection(source, settings)) {
                 activeConnection = connection;
                 Installation.readRules(connection);
                 Installation.requireSameOrigin(connection);

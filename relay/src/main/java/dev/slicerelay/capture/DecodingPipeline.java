@@ -18,7 +18,7 @@ final class DecodingPipeline {
     private static final int MAX_PENDING_BYTES = 8 * BLOCK_BYTES;
 
     private final RecordDecoder decoder;
-    private final Batch batch;
+    private final JournalBatch batch;
     private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
     private List<ByteBuffer> tuples = new ArrayList<>();
     private long tupleBytes;
@@ -26,7 +26,7 @@ final class DecodingPipeline {
 
     private record PendingBlock(CompletableFuture<List<RecordDecoder.ChangeRecord>> records, long byteCount) {}
 
-    DecodingPipeline(RecordDecoder decoder, Batch batch) {
+    DecodingPipeline(RecordDecoder decoder, JournalBatch batch) {
         this.decoder = decoder;
         this.batch = batch;
     }

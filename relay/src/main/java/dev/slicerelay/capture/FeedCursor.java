@@ -235,7 +235,7 @@ final class FeedCursor {
         return copier;
     }
 
-    private void beginBatch(Batch batch) throws IOException {
+    private void beginBatch(JournalBatch batch) throws IOException {
         needsRebuild = true;
         batch.changes().emitChanges(sink, batch.unreadableTables());
     }

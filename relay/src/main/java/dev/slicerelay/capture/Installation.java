@@ -34,15 +34,14 @@ public final class Installation {
 
     /** Compiles the installed rules against the current catalog. */
     public static Definition readDefinition(Source source) throws SQLException {
-        try (Connection connection = Sessions.openSnapshotSession(source)) {
+        try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
             return readRules(connection).compileRules(connection).definition();
         }
     }
 
-    /** Returns the bindings of the installed rules, or nothing before the first {@code init}. */
-    public static Optional<String> readBindings(Source source) throws SQLException {
+    public static boolean hasRules(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return findRules(connection).map(StoredRules::bindings);
+            return findRules(connection).isPresent();
         }
     }
 

@@ -32,7 +32,7 @@ public final class Installer {
      * @param extraScripts idempotent SQL that creates the objects of other packages in the schema {@code slicerelay}
      */
     public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
-        try (Connection connection = openExclusiveSession()) {
+        try (Connection connection = openExclusiveConnection()) {
             boolean hasSchema = Installation.hasSchema(connection);
             Compilation compilation = compileRules(rules);
             if (hasSchema) {
@@ -51,7 +51,7 @@ public final class Installer {
             Sql.executeUpdate(connection, """
                     UPDATE slicerelay.installation SET rules = new_rules, bindings = new_bindings, rules_revision = rules_revision + 1
                     FROM (VALUES (?, ?)) input(new_rules, new_bindings)
-                    WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)""", rules.text(), compilation.bindings());
+                    WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)""", rules.getText(), compilation.bindings());
             CatalogRecorder.recordCatalog(source, LOCK_RETRY_TIMEOUT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
             return compilation.definition();
@@ -60,7 +60,7 @@ public final class Installer {
 
     /** Removes the triggers and the schema. Returns false if nothing was installed. */
     public boolean uninstall() throws SQLException {
-        try (Connection connection = openExclusiveSession()) {
+        try (Connection connection = openExclusiveConnection()) {
             if (!Installation.hasSchema(connection)) {
                 return false;
             }
@@ -78,7 +78,7 @@ public final class Installer {
 
     /** Makes the source's current content authoritative for offices whose positions belong to another history. */
     public void acceptHistory() throws SQLException {
-        try (Connection connection = openExclusiveSession()) {
+        try (Connection connection = openExclusiveConnection()) {
             Installation.readRules(connection);
             String script = FileOperations.readResource(Installer.class, "accept-history.sql");
             Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, script));
@@ -87,7 +87,7 @@ public final class Installer {
 
     /** Compiles {@code rules} as {@link #install} would, and changes nothing. */
     public Compilation compileRules(RulesFile rules) throws SQLException {
-        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             return RulesCompiler.rebind(
                     snapshot,
                     rules,
@@ -120,10 +120,10 @@ public final class Installer {
     }
 
     /** Opens a session that excludes other installers until it is closed. */
-    private Connection openExclusiveSession() throws SQLException {
+    private Connection openExclusiveConnection() throws SQLException {
         return Retries.retryConflicts(
                 LOCK_RETRY_TIMEOUT,
-                _ -> Sessions.openSession(
+                _ -> CaptureConnections.openConnection(
                         source,
                         "SET lock_timeout = '10s'; SELECT pg_advisory_lock(hashtextextended('slicerelay installer', 0))"));
     }

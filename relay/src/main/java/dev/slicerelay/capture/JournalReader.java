@@ -33,7 +33,7 @@ final class JournalReader {
     @FunctionalInterface
     interface BatchConsumer {
         /** Must not use the reader's connection, which may be in the middle of a COPY. */
-        void acceptBatch(Batch batch) throws SQLException, IOException;
+        void acceptBatch(JournalBatch batch) throws SQLException, IOException;
     }
 
     /** The journal has lost records that the reader has not read, or belongs to another history. */
@@ -60,7 +60,7 @@ final class JournalReader {
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(buildQuery(horizons));
         ByteBuffer tuple = readTuple(copy, COPY_HEADER_BYTES);
         Position start = horizons.getFirst().position();
-        Queue<Batch> pending = new ArrayDeque<>();
+        Queue<JournalBatch> pending = new ArrayDeque<>();
         long pendingBytes = 0;
         try {
             for (int index = 1; index < horizons.size(); index++) {
@@ -72,8 +72,8 @@ final class JournalReader {
                     pendingBytes = 0;
                     start = horizons.get(index - 1).position();
                 }
-                Batch batch =
-                        new Batch(horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
+                JournalBatch batch =
+                        new JournalBatch(horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
                                 skippedTables.clone());
                 pending.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
@@ -91,7 +91,7 @@ final class JournalReader {
             requireCoverage(connection, start);
             drainBatches(pending, consumer);
         } finally {
-            for (Batch batch : pending) {
+            for (JournalBatch batch : pending) {
                 batch.changes().close();
             }
         }
@@ -114,7 +114,7 @@ final class JournalReader {
         }
     }
 
-    private static void drainBatches(Queue<Batch> pending, BatchConsumer consumer) throws SQLException, IOException {
+    private static void drainBatches(Queue<JournalBatch> pending, BatchConsumer consumer) throws SQLException, IOException {
         while (!pending.isEmpty()) {
             consumer.acceptBatch(pending.element());
             pending.remove().changes().close();

@@ -62,7 +62,7 @@ public final class PinnedHorizon {
 
     static <T> T runPinned(Source source, Duration retryTimeout, Duration waitLimit, Reader<T> reader)
             throws SQLException {
-        Connection snapshot = Sessions.openSnapshotSession(source);
+        Connection snapshot = CaptureConnections.openSnapshotConnection(source);
         return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
             try {
                 return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryTimeout));

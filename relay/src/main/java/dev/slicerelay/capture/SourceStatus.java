@@ -66,7 +66,7 @@ public record SourceStatus(
     }
 
     private static @Nullable String findBlockedReason(Source source) throws SQLException {
-        try (Connection snapshot = Sessions.openSnapshotSession(source)) {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);
             Definition definition =
                     Installation.readRules(snapshot).compileRules(snapshot).definition();

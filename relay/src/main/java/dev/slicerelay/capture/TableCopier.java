@@ -143,7 +143,7 @@ final class TableCopier {
     /** A worker that gets no connection or no lock leaves its share to the others. */
     private void runWorker(String importScript, BlockConsumer consumer) throws SQLException {
         boolean started = false;
-        try (Connection connection = Sessions.openSnapshotSession(source)) {
+        try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
             pinned.getWatchdog().addSession(connection);
             Sql.executeScript(connection, importScript);
             started = true;

@@ -45,7 +45,7 @@ final class Auditor {
         this.context = context;
         this.ledger = ledger;
         this.requestRepair = requestRepair;
-        lastAuditNanos = context.runtime().getNanos();
+        lastAuditNanos = context.getRuntime().getNanos();
     }
 
     long getRepairedRowCount() {
@@ -53,7 +53,7 @@ final class Auditor {
     }
 
     long getStalledNanos() {
-        return audit == null ? 0 : context.runtime().getNanos() - lastAuditNanos;
+        return audit == null ? 0 : context.getRuntime().getNanos() - lastAuditNanos;
     }
 
     /** Queues an operator's audit. With {@code repair}, {@code result} completes once the office has applied the repair. */
@@ -73,7 +73,7 @@ final class Auditor {
                     view,
                     new Comparison(view, report),
                     report,
-                    new Inspection(context.link(), context.runtime().createId()));
+                    new Inspection(context.getLink(), context.getRuntime().createId()));
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
             continueAudit(audit);
@@ -86,7 +86,7 @@ final class Auditor {
         if (current != null && answer != null) {
             runningTask = CompletableFuture.runAsync(
                     () -> current.comparison().processAnswer(answer),
-                    context.runtime().auditExecutor());
+                    context.getRuntime().auditExecutor());
             context.continueOnLink(runningTask, _ -> {
                 if (current.equals(audit)) {
                     continueAudit(current);
@@ -107,7 +107,7 @@ final class Auditor {
     }
 
     void onReconciled() {
-        lastAuditNanos = context.runtime().getNanos();
+        lastAuditNanos = context.getRuntime().getNanos();
         if (unrepairedResult != null) {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
             completeRequests(unrepairedResult);
@@ -119,20 +119,20 @@ final class Auditor {
         cancelAudit();
         queuedRequests.addAll(activeRequests);
         queuedRequests.forEach(request -> request.result()
-                .completeExceptionally(new IllegalStateException("office " + context.officeId() + " disconnected")));
+                .completeExceptionally(new IllegalStateException("office " + context.getOfficeId() + " disconnected")));
     }
 
     private boolean reserveBackgroundAudit() {
         OfficeReport report = context.getReport();
         long interval = Math.max(
-                context.options().auditInterval().toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
-        long elapsed = context.runtime().getNanos() - lastAuditNanos;
+                context.getOptions().auditInterval().toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
+        long elapsed = context.getRuntime().getNanos() - lastAuditNanos;
         return elapsed >= (report.auditRequested() ? interval / REQUESTED_FREQUENCY_FACTOR : interval)
-                && context.hub().getAuditBudget().tryReserve(report.auditRequested(), report.rowCount());
+                && context.getHub().getAuditBudget().tryReserve(report.auditRequested(), report.rowCount());
     }
 
     private void continueAudit(Audit current) {
-        lastAuditNanos = context.runtime().getNanos();
+        lastAuditNanos = context.getRuntime().getNanos();
         if (!current.comparison().isComplete()) {
             current.inspection().sendQuery(current.comparison().getQuery());
             return;
@@ -145,7 +145,7 @@ final class Auditor {
         if (report.getDifferenceCount() > 0) {
             LOG.warn(
                     "Office {} differs from its slice in {} rows of tables {}; repairing",
-                    context.officeId(),
+                    context.getOfficeId(),
                     report.getDifferenceCount(),
                     report.getSamples().stream()
                             .map(DifferenceReport.Sample::table)

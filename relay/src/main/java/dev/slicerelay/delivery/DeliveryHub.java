@@ -148,6 +148,6 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     void removeSession(Session session) {
-        sessions.remove(session.officeId(), session);
+        sessions.remove(session.getOfficeId(), session);
     }
 }

@@ -78,9 +78,9 @@ final class DeliveryLoop {
         this.generation = generation;
         this.position = position;
         this.slot = slot;
-        link = context.link();
-        runtime = context.runtime();
-        options = context.options();
+        link = context.getLink();
+        runtime = context.getRuntime();
+        options = context.getOptions();
         ledger = generation.ledger();
         connectionHorizon = ledger.getHead().horizon();
         cursor = position;
@@ -132,7 +132,7 @@ final class DeliveryLoop {
 
     SessionStatus getStatus(OfficeReport report, long silenceMillis) {
         return new SessionStatus(
-                context.officeId(),
+                context.getOfficeId(),
                 phase,
                 report,
                 phase == Phase.LIVE && !reconciliationRequired ? cursor : Position.NONE,
@@ -177,7 +177,7 @@ final class DeliveryLoop {
                     "unexpected acknowledgement of horizon " + report.position().horizon());
         }
         if (sent.rowCount() > 0) {
-            context.hub().getObserver().onDelivered(sent.rowCount(), sent.byteCount(), computeLagMillis());
+            context.getHub().getObserver().onDelivered(sent.rowCount(), sent.byteCount(), computeLagMillis());
         }
         if (phase == Phase.RECONCILING || phase == Phase.LOADING) {
             reconciliationRequired = false;
@@ -224,14 +224,14 @@ final class DeliveryLoop {
 
     private void schedulePoll(long now) {
         pollPending = true;
-        Runnable task = context.guard(() -> {
+        Runnable task = context.guardTask(() -> {
             pollPending = false;
             poll();
         });
         if (now - nextPollNanos < 0) {
             link.schedule(task, nextPollNanos - now);
         } else {
-            context.hub().runAfterHorizon(ledger, cursor.horizon(), () -> link.execute(task));
+            context.getHub().runAfterHorizon(ledger, cursor.horizon(), () -> link.execute(task));
         }
     }
 
@@ -267,7 +267,7 @@ final class DeliveryLoop {
         long fromHorizon = cursor.horizon();
         Reconciliation fallback = createReconciliation();
         runWork(runtime.planningExecutor(), new Work.None(), () -> {
-            Plan plan = ledger.planCatchUp(context.officeId(), fromHorizon, false);
+            Plan plan = ledger.planCatchUp(context.getOfficeId(), fromHorizon, false);
             return plan == null
                     ? new Work.Comparing(fallback)
                     : createSending(from, runtime.createId(), Phase.CATCHING_UP, plan);
@@ -384,12 +384,12 @@ final class DeliveryLoop {
     }
 
     private Reconciliation createReconciliation() {
-        return new Reconciliation(generation, context.officeId(), position, runtime.createId());
+        return new Reconciliation(generation, context.getOfficeId(), position, runtime.createId());
     }
 
     private Work createSending(Position from, long transferId, Phase transferPhase, Plan plan) {
         return new Work.Sending(
-                new Transfer(generation, context.officeId(), from, transferId, transferPhase, plan), List.of());
+                new Transfer(generation, context.getOfficeId(), from, transferId, transferPhase, plan), List.of());
     }
 
     static CompletableFuture<Work> createNoWork() {

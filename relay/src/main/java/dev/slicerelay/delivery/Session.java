@@ -67,32 +67,32 @@ final class Session implements Link.Listener, SessionContext {
         if (previous != null) {
             suspendedWork = previous.takeWork();
         }
-        guard(this::admitOffice).run();
-        link.schedule(guard(this::onTick), TICK_NANOS);
+        guardTask(this::admitOffice).run();
+        link.schedule(guardTask(this::onTick), TICK_NANOS);
     }
 
     @Override
-    public String officeId() {
+    public String getOfficeId() {
         return hello.officeId();
     }
 
     @Override
-    public Link link() {
+    public Link getLink() {
         return link;
     }
 
     @Override
-    public DeliveryHub hub() {
+    public DeliveryHub getHub() {
         return hub;
     }
 
     @Override
-    public DeliveryRuntime runtime() {
+    public DeliveryRuntime getRuntime() {
         return runtime;
     }
 
     @Override
-    public DeliveryOptions options() {
+    public DeliveryOptions getOptions() {
         return options;
     }
 
@@ -119,7 +119,7 @@ final class Session implements Link.Listener, SessionContext {
 
     /** Sends a message from any thread. */
     void sendMessage(Message message) {
-        link.execute(guard(() -> {
+        link.execute(guardTask(() -> {
             link.send(message);
             link.flush();
         }));
@@ -130,10 +130,10 @@ final class Session implements Link.Listener, SessionContext {
         CompletableFuture<AuditResult> result = new CompletableFuture<>();
         link.execute(() -> {
             if (closed || loop == null) {
-                result.completeExceptionally(new IllegalStateException("office " + officeId() + " is not connected"));
+                result.completeExceptionally(new IllegalStateException("office " + getOfficeId() + " is not connected"));
             } else {
                 loop.getAuditor().requestAudit(repair, result);
-                guard(loop::poll).run();
+                guardTask(loop::poll).run();
             }
         });
         return result;
@@ -142,14 +142,14 @@ final class Session implements Link.Listener, SessionContext {
     @Override
     public void onMessage(Message message) {
         lastMessageNanos = runtime.getNanos();
-        guard(() -> dispatchMessage(message)).run();
+        guardTask(() -> dispatchMessage(message)).run();
     }
 
     // A link may report these two events from inside send or flush, so they wait for the current task to end.
     @Override
     public void onWritable() {
         if (loop != null) {
-            link.execute(guard(loop::onWritable));
+            link.execute(guardTask(loop::onWritable));
         }
     }
 
@@ -159,7 +159,7 @@ final class Session implements Link.Listener, SessionContext {
     }
 
     @Override
-    public Runnable guard(Runnable task) {
+    public Runnable guardTask(Runnable task) {
         return () -> {
             if (closed) {
                 return;
@@ -186,7 +186,7 @@ final class Session implements Link.Listener, SessionContext {
             when loop != null -> requireNonNull(loop).onInventoryPage(page);
             case Message.ExceptionPage page -> {
                 link.setReading(++pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
-                continueOnLink(hub.getObserver().storeExceptions(officeId(), page), _ -> {
+                continueOnLink(hub.getObserver().storeExceptions(getOfficeId(), page), _ -> {
                     lastMessageNanos = runtime.getNanos();
                     link.setReading(--pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
                 });
@@ -202,7 +202,7 @@ final class Session implements Link.Listener, SessionContext {
         if (confirmation == null || runtime.getNanos() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
         } else if (confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
-            link.schedule(guard(this::admitOffice), ADMISSION_RETRY_NANOS);
+            link.schedule(guardTask(this::admitOffice), ADMISSION_RETRY_NANOS);
         }
     }
 
@@ -221,7 +221,7 @@ final class Session implements Link.Listener, SessionContext {
         }
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()
                 ? OptionalInt.empty()
-                : ledger.tryFindSlot(officeId());
+                : ledger.tryFindSlot(getOfficeId());
         if (slot.isEmpty()) {
             return false;
         }
@@ -248,7 +248,7 @@ final class Session implements Link.Listener, SessionContext {
         } else {
             link.send(new Message.Heartbeat(hub.isReady()));
             link.flush();
-            link.schedule(guard(this::onTick), TICK_NANOS);
+            link.schedule(guardTask(this::onTick), TICK_NANOS);
             if (loop != null) {
                 loop.poll();
             }
@@ -257,7 +257,7 @@ final class Session implements Link.Listener, SessionContext {
 
     private void handleFailure(Throwable failure) {
         if (generation == null || hub.isCurrent(generation)) {
-            LOG.warn("Closing the connection of office {}: {}", officeId(), failure.toString());
+            LOG.warn("Closing the connection of office {}: {}", getOfficeId(), failure.toString());
             LOG.debug("Cause of the closed connection", failure);
         }
         if (failure instanceof RowTooLargeException) {

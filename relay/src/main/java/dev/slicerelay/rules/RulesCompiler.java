@@ -51,13 +51,13 @@ public final class RulesCompiler {
         this.file = file;
         catalog = CatalogReader.readCatalog(connection);
         resolver = new NameResolver(catalog, Bindings.parseJson(bindings), followsBindings);
-        offices = resolver.resolveTable(file.officesTable());
-        for (RuleEntry entry : file.entries()) {
+        offices = resolver.resolveTable(file.getOfficesTable());
+        for (RuleEntry entry : file.getEntries()) {
             ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
         }
-        excluded = resolver.resolveExclusions(file.exclusions());
+        excluded = resolver.resolveExclusions(file.getExclusions());
         builder = new SchemaBuilder(catalog, excluded, ruleLines);
-        officeId = builder.getOfficeIdColumn(offices, file.officesTable().line());
+        officeId = builder.getOfficeIdColumn(offices, file.getOfficesTable().line());
     }
 
     /** Compiles installed rules. Names follow the objects in {@code bindings} through renames. */
@@ -78,7 +78,7 @@ public final class RulesCompiler {
     private Compilation compileFile() throws SQLException {
         Schema schema = builder.buildSchema(offices, officeId);
         List<Rule> rules = new ArrayList<>();
-        for (RuleEntry entry : file.entries()) {
+        for (RuleEntry entry : file.getEntries()) {
             rules.add(compileRule(entry));
         }
         boolean replicated = builder.getTableIndex(offices) >= 0;

@@ -53,19 +53,19 @@ public final class RulesFile {
     }
 
     /** Returns the text that was parsed. */
-    public String text() {
+    public String getText() {
         return text;
     }
 
-    Name officesTable() {
+    Name getOfficesTable() {
         return officesTable;
     }
 
-    List<RuleEntry> entries() {
+    List<RuleEntry> getEntries() {
         return entries;
     }
 
-    List<Exclusion> exclusions() {
+    List<Exclusion> getExclusions() {
         return exclusions;
     }
 

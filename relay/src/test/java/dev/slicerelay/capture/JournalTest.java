@@ -82,7 +82,7 @@ class JournalTest {
             try (TestFeed live = new TestFeed(database, Duration.ofSeconds(1))) {
                 awaitEmptyJournal(live);
             }
-            List<Batch> batches = new ArrayList<>();
+            List<JournalBatch> batches = new ArrayList<>();
             assertThatThrownBy(() -> reader.readBatches(connection, horizons, new BitSet(), batches::add))
                     .isInstanceOf(JournalReader.JournalGapException.class);
             assertThat(batches).isEmpty();

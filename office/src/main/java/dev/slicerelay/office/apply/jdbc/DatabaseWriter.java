@@ -154,7 +154,7 @@ final class DatabaseWriter implements AutoCloseable {
         if (!sameSchema) {
             return storedSchema == null ? ApplyMode.DIRECT : ApplyMode.CHECKED;
         }
-        return BulkLoad.isWorthwhile(expectedRowCount, drift.getRowCount()) && dialect.allowsBulkMode()
+        return BulkLoad.shouldUseBulkMode(expectedRowCount, drift.getRowCount()) && dialect.allowsBulkMode()
                 ? ApplyMode.BULK
                 : ApplyMode.DIRECT;
     }

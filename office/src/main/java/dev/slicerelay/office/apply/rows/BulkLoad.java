@@ -52,7 +52,7 @@ public final class BulkLoad {
         validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount;
     }
 
-    public static boolean isWorthwhile(long deliveryRowCount, long storedRowCount) {
+    public static boolean shouldUseBulkMode(long deliveryRowCount, long storedRowCount) {
         return deliveryRowCount >= Math.max(MIN_DELIVERY_ROW_COUNT, storedRowCount / MERGED_ROWS_PER_CHECK);
     }
 

@@ -7,4 +7,4 @@ import java.util.BitSet;
  *
  * @param unreadableTables the tables that must be copied, because one of their records cannot be interpreted
  */
-record Batch(Horizon horizon, NetChange changes, BitSet unreadableTables) {}
+record JournalBatch(Horizon horizon, NetChange changes, BitSet unreadableTables) {}
