@@ -28,18 +28,14 @@ import org.slf4j.LoggerFactory;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalOperations.class);
-
-    private final Source source;
     private final Replica replica;
     private final DeliveryHub hub;
-    private final Runnable requestRebuild;
+    private final OfficeVerifier verifier;
 
     LocalOperations(Source source, Replica replica, DeliveryHub hub, Runnable requestRebuild) {
-        this.source = source;
         this.replica = replica;
         this.hub = hub;
-        this.requestRebuild = requestRebuild;
+        verifier = new OfficeVerifier(source, hub, requestRebuild);
     }
 
     @Override
@@ -98,47 +94,7 @@ final class LocalOperations implements RelayOperations {
 
     @Override
     public Verification verifyOffice(String officeId, boolean repair) {
-        try {
-            Replica.Contents verified = requireContents();
-            // Only a repair depends on the relay's result. Otherwise the two comparisons run concurrently.
-            CompletableFuture<AuditResult> startedAudit = repair ? null : hub.auditOffice(officeId, false);
-            DifferenceReport relayReport = SourceVerifier.compareSlice(source, verified, officeId);
-            boolean relayDiffers = relayReport.getDifferenceCount() > 0;
-            AuditResult audit = (startedAudit == null ? hub.auditOffice(officeId, !relayDiffers) : startedAudit).join();
-            if (relayDiffers) {
-                // A store that is known to be wrong must not serve any office, whether or not a repair was requested.
-                LOG.error(
-                        "Rebuilding, because the slice of office {} differs from the source in {} rows",
-                        officeId,
-                        relayReport.getDifferenceCount());
-                requestRebuild.run();
-            }
-            long differenceCount =
-                    relayReport.getDifferenceCount() + audit.differences().getDifferenceCount();
-            return new Verification(
-                    audit.officeRowCount(),
-                    differenceCount,
-                    Stream.concat(listDifferences(relayReport, true), listDifferences(audit.differences(), false))
-                            .toList(),
-                    repair && !relayDiffers && differenceCount > 0);
-        } catch (SQLException e) {
-            throw new IllegalStateException("cannot compute the slice at the source: " + e.getMessage(), e);
-        } catch (CompletionException e) {
-            throw new IllegalStateException(requireNonNull(e.getCause()).getMessage(), e);
-        }
-    }
-
-    private static Stream<Difference> listDifferences(DifferenceReport report, boolean inRelay) {
-        return report.getSamples().stream()
-                .map(sample -> new Difference(
-                        sample.table(),
-                        sample.key(),
-                        switch (sample.operation()) {
-                            case INSERT -> inRelay ? DifferenceKind.EXTRA : DifferenceKind.MISSING;
-                            case DELETE -> inRelay ? DifferenceKind.MISSING : DifferenceKind.EXTRA;
-                            case UPDATE -> DifferenceKind.CHANGED;
-                        },
-                        inRelay));
+        return verifier.verifyOffice(requireContents(), officeId, repair);
     }
 
     private static void scanLedger(
