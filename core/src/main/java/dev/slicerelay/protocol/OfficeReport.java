@@ -16,4 +16,8 @@ public record OfficeReport(
         long heldCount,
         long retainedCount,
         boolean auditRequested,
-        String error) {}
+        String error) {
+    public long countExceptions() {
+        return parkedCount + heldCount + retainedCount;
+    }
+}

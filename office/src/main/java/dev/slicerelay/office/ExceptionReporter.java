@@ -35,17 +35,13 @@ final class ExceptionReporter {
         this.link = link;
     }
 
-    static long countExceptions(OfficeReport report) {
-        return report.parkedCount() + report.heldCount() + report.retainedCount();
-    }
-
     /** Returns whether a large list is partly sent. */
     boolean isSending() {
         return sending;
     }
 
     void sendChanges(OfficeReport report, long nowMillis) {
-        long entryCount = countExceptions(report);
+        long entryCount = report.countExceptions();
         long version = database.getExceptionVersion();
         boolean changed = sentVersion == null || sentVersion != version;
         boolean first = changed && (entryCount <= PAGE_ENTRY_COUNT || (!sending && nowMillis >= throttledUntilMillis));

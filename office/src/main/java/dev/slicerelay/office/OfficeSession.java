@@ -11,7 +11,6 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.protocol.Token;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -32,24 +31,15 @@ public final class OfficeSession implements AutoCloseable {
     private static final long RETRY_INTERVAL_MILLIS = 5_000;
     private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
 
-    /** A {@link StreamingApply} releases the write lock after this long without a message, or without a chunk. */
-    private static final long STREAMING_MESSAGE_TIMEOUT_MILLIS = 2_000;
-
-    private static final long STREAMING_CHUNK_TIMEOUT_MILLIS = 10_000;
-
     private final OfficeDatabase database;
-    private final Spool spool;
+    private final DeliveryReceiver receiver;
     private final Environment environment;
     private final Listener listener;
 
     private @Nullable RelayLink link;
     private @Nullable Welcomed welcomed;
-    private @Nullable Transfer transfer;
     private @Nullable Inspector inspector;
-    private @Nullable Reception reception;
-    private @Nullable StreamingApply streaming;
     private long lastMessageMillis;
-    private long lastChunkMillis;
     private boolean retrying;
 
     /** True from the start of an inspection until the first commit after its end, which contains any repair. */
@@ -95,21 +85,9 @@ public final class OfficeSession implements AutoCloseable {
 
     private record Welcomed(RelayLink link, Schema schema, ExceptionReporter exceptions) {}
 
-    /** The delivery in the spool. An {@code id} of 0 cannot resume. */
-    private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
-
-    /** The part of a transfer that arrives on the current connection, after {@code startRowCount} spooled rows. */
-    private record Reception(Message.Begin begin, long startMillis, long startRowCount) {
-        long estimateRemainingMillis(long nowMillis, long rowCount) {
-            return (nowMillis - startMillis)
-                    * (begin.expectedRowCount() - rowCount)
-                    / Math.max(1, rowCount - startRowCount);
-        }
-    }
-
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
-        this.spool = spool;
+        receiver = new DeliveryReceiver(database, spool, environment);
         this.environment = environment;
         this.listener = listener;
         nextRetryMillis = environment.monotonicMillis().getAsLong() + RETRY_INTERVAL_MILLIS;
@@ -125,8 +103,8 @@ public final class OfficeSession implements AutoCloseable {
                 secret,
                 report,
                 schema == null ? 0 : SchemaCodec.hashSchema(schema),
-                transfer == null ? lastInspectionId : transfer.id(),
-                spool.getChunkCount()));
+                receiver.findTransferId().orElse(lastInspectionId),
+                receiver.getSpooledChunkCount()));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
@@ -143,7 +121,7 @@ public final class OfficeSession implements AutoCloseable {
         } catch (RuntimeException e) {
             // After the first database failure, such as a lock timeout, a large transfer need not cross the link again.
             if (!(e instanceof OfficeDatabaseException) || !error.isEmpty()) {
-                discardTransfer();
+                receiver.discardTransfer();
             }
             recordError(e);
             throw e;
@@ -154,25 +132,19 @@ public final class OfficeSession implements AutoCloseable {
     public void onDisconnected() {
         link = null;
         welcomed = null;
-        reception = null;
-        cancelStreaming();
         auditInterrupted |= mayAwaitRepair;
         endInspection();
-        if (transfer != null && transfer.id() == 0) {
-            discardTransfer();
-        }
+        receiver.suspendTransfer();
     }
 
     /** Runs the retries and reports that are due, connected or not. Returns the milliseconds until the next call. */
     public int runTimers() {
         long nowMillis = getNowMillis();
-        if (streaming != null
-                && nowMillis - lastMessageMillis < STREAMING_MESSAGE_TIMEOUT_MILLIS
-                && nowMillis - lastChunkMillis < STREAMING_CHUNK_TIMEOUT_MILLIS) {
+        receiver.cancelStreamingIfStalled(nowMillis, lastMessageMillis);
+        if (receiver.isStreaming()) {
             return TIMER_INTERVAL_MILLIS;
         }
-        cancelStreaming();
-        if (retrying ? reception == null || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
+        if (retrying ? !receiver.isReceiving() || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
             runRetryStep();
         }
         if (welcomed == null) {
@@ -180,7 +152,7 @@ public final class OfficeSession implements AutoCloseable {
         }
         if (nowMillis >= nextReportMillis) {
             sendStatusIfChanged();
-        } else if (welcomed.exceptions().isSending() && reception == null) {
+        } else if (welcomed.exceptions().isSending() && !receiver.isReceiving()) {
             welcomed.exceptions().sendChanges(report, nowMillis);
         }
         return retrying || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
@@ -188,19 +160,19 @@ public final class OfficeSession implements AutoCloseable {
 
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
-        return welcomed != null && reception == null && !hasResumableWork();
+        return welcomed != null && !receiver.isReceiving() && !hasResumableWork();
     }
 
     /** Returns whether a change of relay would lose the progress of a transfer or an inspection. */
     public boolean hasResumableWork() {
-        return inspector != null || (transfer != null && transfer.id() != 0);
+        return inspector != null || receiver.hasResumableTransfer();
     }
 
     /** Releases the spool and the inspection, but not the database. */
     @Override
     public void close() {
         onDisconnected();
-        discardTransfer();
+        receiver.discardTransfer();
     }
 
     private void dispatchMessage(Message message) {
@@ -214,13 +186,12 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Welcome welcome when welcomed == null -> acceptWelcome(welcome);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
-            when reception != null
-                    && chunk.table() < requireWelcomed().schema().tables().size() ->
-                receiveChunk(requireNonNull(reception), chunk);
-            case Message.Commit commit when reception != null -> commitDelivery(requireNonNull(transfer), commit.to());
+            when receiver.isReceiving()
+                    && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
+            case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit.to());
             case Message.RetryParked _ -> {
                 nextRetryMillis = getNowMillis();
-                if (streaming == null) {
+                if (!receiver.isStreaming()) {
                     runRetryStep();
                 }
             }
@@ -251,61 +222,11 @@ public final class OfficeSession implements AutoCloseable {
             throw new MalformedDataException(
                     "a delivery starts at " + begin.from() + ", expected " + report.position());
         }
-        cancelStreaming();
-        if (begin.firstChunkIndex() == 0) {
-            spool.clear();
-            transfer = new Transfer(
-                    begin.transferId(),
-                    begin.from(),
-                    schema,
-                    environment.wallClock().instant());
-        } else if (transfer == null
-                || begin.firstChunkIndex() != spool.getChunkCount()
-                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime()))) {
-            throw new MalformedDataException(
-                    "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
-        }
-        reception = new Reception(begin, getNowMillis(), spool.getRowCount());
+        receiver.beginDelivery(begin, schema);
     }
 
-    private void receiveChunk(Reception current, Message.Chunk chunk) {
-        spool.addChunk(chunk);
-        lastChunkMillis = getNowMillis();
-        Executor executor = environment.applyExecutor();
-        if (streaming != null) {
-            streaming.onChunkSpooled();
-        } else if (executor != null && spool.isOnDisk()) {
-            long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
-            if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
-                streaming = StreamingApply.start(
-                        executor, database, requireWelcomed().schema(), current.begin(), spool);
-            }
-        }
-    }
-
-    private void cancelStreaming() {
-        if (streaming != null) {
-            streaming.cancelDelivery();
-            streaming = null;
-        }
-    }
-
-    private void commitDelivery(Transfer completed, Position to) {
-        Position from = completed.from();
-        if (to.epoch() == from.epoch() && to.horizon() < from.horizon()) {
-            throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
-        }
-        if (streaming == null || !streaming.commitDelivery(to)) {
-            database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
-        }
-        AppliedDelivery delivery = new AppliedDelivery(
-                to,
-                spool.getTableNames(completed.schema()),
-                spool.getRowCount(),
-                spool.getByteCount(),
-                completed.beginTime(),
-                environment.wallClock().instant());
-        discardTransfer();
+    private void commitDelivery(Position to) {
+        AppliedDelivery delivery = receiver.commitDelivery(to);
         error = "";
         mayAwaitRepair = inspector != null;
         lastInspectionId = 0;
@@ -315,19 +236,12 @@ public final class OfficeSession implements AutoCloseable {
         requireWelcomed().link().send(new Message.Ack(report));
     }
 
-    private void discardTransfer() {
-        cancelStreaming();
-        reception = null;
-        transfer = null;
-        spool.clear();
-    }
-
     private void submitQuery(Message.InventoryRequest request) {
         if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
             endInspection();
-            cancelStreaming();
-            if (reception == null) {
-                discardTransfer();
+            receiver.cancelStreaming();
+            if (!receiver.isReceiving()) {
+                receiver.discardTransfer();
             }
             lastInspectionId = request.inspectionId();
             mayAwaitRepair = true;
@@ -354,7 +268,7 @@ public final class OfficeSession implements AutoCloseable {
     /** Runs one bounded step of a pass over the exceptions, so that deliveries continue between the steps. */
     private void runRetryStep() {
         if (!retrying) {
-            boolean large = ExceptionReporter.countExceptions(report) > ExceptionReporter.PAGE_ENTRY_COUNT;
+            boolean large = report.countExceptions() > ExceptionReporter.PAGE_ENTRY_COUNT;
             nextRetryMillis = getNowMillis() + (large ? LARGE_RETRY_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
         }
         // A step that throws ends the pass.

@@ -72,8 +72,8 @@ final class JournalReader {
                     pendingBytes = 0;
                     start = horizons.get(index - 1).position();
                 }
-                JournalBatch batch =
-                        new JournalBatch(horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
+                JournalBatch batch = new JournalBatch(
+                        horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
                                 skippedTables.clone());
                 pending.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
@@ -114,7 +114,8 @@ final class JournalReader {
         }
     }
 
-    private static void drainBatches(Queue<JournalBatch> pending, BatchConsumer consumer) throws SQLException, IOException {
+    private static void drainBatches(Queue<JournalBatch> pending, BatchConsumer consumer)
+            throws SQLException, IOException {
         while (!pending.isEmpty()) {
             consumer.acceptBatch(pending.element());
             pending.remove().changes().close();

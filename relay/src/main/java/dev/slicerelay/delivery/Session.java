@@ -130,7 +130,8 @@ final class Session implements Link.Listener, SessionContext {
         CompletableFuture<AuditResult> result = new CompletableFuture<>();
         link.execute(() -> {
             if (closed || loop == null) {
-                result.completeExceptionally(new IllegalStateException("office " + getOfficeId() + " is not connected"));
+                result.completeExceptionally(
+                        new IllegalStateException("office " + getOfficeId() + " is not connected"));
             } else {
                 loop.getAuditor().requestAudit(repair, result);
                 guardTask(loop::poll).run();

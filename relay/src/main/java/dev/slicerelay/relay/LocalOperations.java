@@ -1,13 +1,9 @@
 package dev.slicerelay.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.closure.RowExplanation;
-import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
@@ -15,16 +11,10 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.source.Source;
-import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {

@@ -1,20 +1,20 @@
 package dev.slicerelay.relay;
 
-import dev.slicerelay.delivery.AuditResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import dev.slicerelay.delivery.DeliveryHub;
-import dev.slicerelay.ledger.DifferenceReport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.sql.SQLException;
-import dev.slicerelay.source.Source;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations.Difference;
 import dev.slicerelay.admin.RelayOperations.DifferenceKind;
 import dev.slicerelay.admin.RelayOperations.Verification;
+import dev.slicerelay.delivery.AuditResult;
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.ledger.DifferenceReport;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares an office with this relay and this relay with the source, and rebuilds a relay that differs. Thread-safe. */
 final class OfficeVerifier {

@@ -12,10 +12,16 @@ final class AsciiEscapes {
     private AsciiEscapes() {}
 
     static String escapeText(String text) {
-        return ESCAPED_CHARACTER.matcher(text).replaceAll(match -> "\\\\+" + HexFormat.of().toHexDigits(match.group().codePointAt(0), 6));
+        return ESCAPED_CHARACTER
+                .matcher(text)
+                .replaceAll(match ->
+                        "\\\\+" + HexFormat.of().toHexDigits(match.group().codePointAt(0), 6));
     }
 
     static String unescapeText(String text) {
-        return ESCAPE_SEQUENCE.matcher(text).replaceAll(match -> Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(match.group(1)))));
+        return ESCAPE_SEQUENCE
+                .matcher(text)
+                .replaceAll(
+                        match -> Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(match.group(1)))));
     }
 }

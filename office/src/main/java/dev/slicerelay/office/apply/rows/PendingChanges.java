@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.office.apply.sqlite.SqliteSessions;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +11,7 @@ import dev.slicerelay.office.apply.catalog.Reference;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
-import dev.slicerelay.office.apply.sqlite.SqliteBackend;
-import dev.slicerelay.office.apply.sqlite.SqliteDialect;
+import dev.slicerelay.office.apply.sqlite.SqliteSessions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

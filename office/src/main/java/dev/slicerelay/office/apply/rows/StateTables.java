@@ -16,11 +16,8 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -195,15 +192,11 @@ public final class StateTables {
 
     /** A row may have been refused because the database's encoding lacks a character of its key. */
     private String escapeText(String text) {
-        return escapesText
-                ? AsciiEscapes.escapeText(text)
-                : text;
+        return escapesText ? AsciiEscapes.escapeText(text) : text;
     }
 
     private String unescapeText(String text) {
-        return escapesText
-                ? AsciiEscapes.unescapeText(text)
-                : text;
+        return escapesText ? AsciiEscapes.unescapeText(text) : text;
     }
 
     /** Reads id, table, key, image, stored image, state, reason, blocker and definiteness, in that order. */

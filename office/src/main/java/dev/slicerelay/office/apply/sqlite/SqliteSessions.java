@@ -1,8 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import java.sql.SQLException;
 import dev.slicerelay.office.apply.sql.SqlSession;
-
+import java.sql.SQLException;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;

@@ -1,0 +1,156 @@
+package dev.slicerelay.office;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.protocol.Message;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one delivery at a time from its Begin, through the spool, to its commit. A resumable transfer outlives its
+ * connection. Owned by the thread that drives the {@link OfficeSession}.
+ */
+final class DeliveryReceiver {
+    /** A {@link StreamingApply} releases the write lock after this long without a message, or without a chunk. */
+    private static final long STREAMING_MESSAGE_TIMEOUT_MILLIS = 2_000;
+
+    private static final long STREAMING_CHUNK_TIMEOUT_MILLIS = 10_000;
+
+    private final OfficeDatabase database;
+    private final Spool spool;
+    private final OfficeSession.Environment environment;
+
+    private @Nullable Transfer transfer;
+    private @Nullable Reception reception;
+    private @Nullable StreamingApply streaming;
+    private long lastChunkMillis;
+
+    /** The delivery in the spool. An {@code id} of 0 cannot resume. */
+    private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
+
+    /** The part of a transfer that arrives on the current connection, after {@code startRowCount} spooled rows. */
+    private record Reception(Message.Begin begin, Schema schema, long startMillis, long startRowCount) {
+        long estimateRemainingMillis(long nowMillis, long rowCount) {
+            return (nowMillis - startMillis)
+                    * (begin.expectedRowCount() - rowCount)
+                    / Math.max(1, rowCount - startRowCount);
+        }
+    }
+
+    DeliveryReceiver(OfficeDatabase database, Spool spool, OfficeSession.Environment environment) {
+        this.database = database;
+        this.spool = spool;
+        this.environment = environment;
+    }
+
+    /** Returns whether a delivery has begun on the current connection and is not committed. */
+    boolean isReceiving() {
+        return reception != null;
+    }
+
+    /** Returns whether a {@link StreamingApply} owns the database. */
+    boolean isStreaming() {
+        return streaming != null;
+    }
+
+    boolean hasResumableTransfer() {
+        return transfer != null && transfer.id() != 0;
+    }
+
+    OptionalLong findTransferId() {
+        return transfer == null ? OptionalLong.empty() : OptionalLong.of(transfer.id());
+    }
+
+    int getSpooledChunkCount() {
+        return spool.getChunkCount();
+    }
+
+    void beginDelivery(Message.Begin begin, Schema schema) {
+        cancelStreaming();
+        if (begin.firstChunkIndex() == 0) {
+            spool.clear();
+            transfer = new Transfer(
+                    begin.transferId(),
+                    begin.from(),
+                    schema,
+                    environment.wallClock().instant());
+        } else if (transfer == null
+                || begin.firstChunkIndex() != spool.getChunkCount()
+                || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime()))) {
+            throw new MalformedDataException(
+                    "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
+        }
+        reception = new Reception(begin, schema, environment.monotonicMillis().getAsLong(), spool.getRowCount());
+    }
+
+    void receiveChunk(Message.Chunk chunk) {
+        Reception current = requireNonNull(reception);
+        spool.addChunk(chunk);
+        lastChunkMillis = environment.monotonicMillis().getAsLong();
+        Executor executor = environment.applyExecutor();
+        if (streaming != null) {
+            streaming.onChunkSpooled();
+        } else if (executor != null && spool.isOnDisk()) {
+            long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
+            if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
+                streaming = StreamingApply.start(executor, database, current.schema(), current.begin(), spool);
+            }
+        }
+    }
+
+    AppliedDelivery commitDelivery(Position to) {
+        Transfer completed = requireNonNull(transfer);
+        Position from = completed.from();
+        if (to.epoch() == from.epoch() && to.horizon() < from.horizon()) {
+            throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
+        }
+        if (streaming == null || !streaming.commitDelivery(to)) {
+            database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+        }
+        AppliedDelivery delivery = new AppliedDelivery(
+                to,
+                spool.getTableNames(completed.schema()),
+                spool.getRowCount(),
+                spool.getByteCount(),
+                completed.beginTime(),
+                environment.wallClock().instant());
+        discardTransfer();
+        return delivery;
+    }
+
+    /** Ends the reception of a closed connection, and keeps the spool only if its transfer can resume. */
+    void suspendTransfer() {
+        reception = null;
+        cancelStreaming();
+        if (transfer != null && transfer.id() == 0) {
+            discardTransfer();
+        }
+    }
+
+    void discardTransfer() {
+        cancelStreaming();
+        reception = null;
+        transfer = null;
+        spool.clear();
+    }
+
+    void cancelStreamingIfStalled(long nowMillis, long lastMessageMillis) {
+        if (nowMillis - lastMessageMillis >= STREAMING_MESSAGE_TIMEOUT_MILLIS
+                || nowMillis - lastChunkMillis >= STREAMING_CHUNK_TIMEOUT_MILLIS) {
+            cancelStreaming();
+        }
+    }
+
+    void cancelStreaming() {
+        if (streaming != null) {
+            streaming.cancelDelivery();
+            streaming = null;
+        }
+    }
+}
