@@ -24,6 +24,7 @@ final class JournalMaintainer implements AutoCloseable {
     private static final long MAX_PERIOD_MILLIS = 5_000;
     private static final long MAX_ROTATION_INTERVAL_MILLIS = 30_000;
     private static final long NO_LEASE = Long.MAX_VALUE;
+    private static final long MAX_DEAD_HORIZON_COUNT = 1_000;
 
     private final Source source;
     private final String readerName;
@@ -35,6 +36,9 @@ final class JournalMaintainer implements AutoCloseable {
     private volatile @Nullable Progress readProgress;
     private volatile boolean reading;
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
+
+    // Owned by the executor's thread.
+    private long deadHorizonCount;
 
     // Guarded by this.
     private Progress storedLease = new Progress(NO_LEASE, 0);
@@ -104,7 +108,7 @@ final class JournalMaintainer implements AutoCloseable {
                         retention.toMillis());
             }
             // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
-            Sql.executeUpdate(connection, FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql"));
+            pruneHorizons(connection);
             Sql.executeUpdate(connection, """
                     SELECT slicerelay.truncate_segment(segment)
                     FROM slicerelay.installation, generate_series(0, 3) segment WHERE segment <> active_segment""");
@@ -116,6 +120,16 @@ final class JournalMaintainer implements AutoCloseable {
             boolean expected = executor.isShutdown() || Retries.isConflict(e) || Source.isConnectionFailure(e);
             LOG.atLevel(expected ? Level.DEBUG : Level.WARN)
                     .log("Journal maintenance failed and will be retried: {}", e.getMessage());
+        }
+    }
+
+    /** Autovacuum can miss the table, because a crash of the source resets its count of dead rows. */
+    private void pruneHorizons(Connection connection) throws SQLException {
+        deadHorizonCount += Sql.executeUpdate(
+                connection, FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql"));
+        if (deadHorizonCount >= MAX_DEAD_HORIZON_COUNT) {
+            Sql.executeScript(connection, "VACUUM (SKIP_LOCKED, INDEX_CLEANUP on, TRUNCATE off) slicerelay.horizon");
+            deadHorizonCount = 0;
         }
     }
 
