@@ -20,6 +20,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM for every two cores. -->
+    <forkCount>0.5C</forkCount>
     <!-- -Werror stops at the first file with a warning. -Dwarnings.option=-g lists them all. -->
     <warnings.option>-Werror</warnings.option>
     <!-- bin/slicerelay builds in a directory of its own, so it can run during another Maven build. -->

@@ -9,6 +9,10 @@
   <artifactId>slicerelay-system-tests</artifactId>
   <description>Simulation and multi-process tests</description>
 
+  <properties>
+    <!-- These tests run concurrently inside one JVM. -->
+    <forkCount>1</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.slicerelay</groupId>
