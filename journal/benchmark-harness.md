@@ -32,3 +32,7 @@ With 48 clients the load was not open-loop in effect: when offices slowed the sh
 ## Several machines
 
 Each machine runs one fixed role from its own command line. Roles exchange only tokens, an end-of-run marker and measurements, through a table on the source server. The cost is that faults on several machines must be injected from outside the harness.
+
+## Writing 30 million records
+
+The first version updated 1,000 consecutive prices per transaction. That fills whole pages, so PostgreSQL could not use heap-only updates, and two runs that included `dark-office` exceeded the 32-core machine's time limit. Scattering each transaction's rows took 4.3 s instead of 11.5 s, and 63 MB of WAL instead of 176 MB, in a test of 450,000 updates without capture (one run, shared machine). The scenario now writes about 130,000 records a second on 8 cores.

@@ -166,7 +166,6 @@ final class CostScenarios {
         figures.put("afterShutdownSeconds", Figures.measureSeconds(relay::startRelay));
         relay.getProcess().kill();
         figures.put("afterKillSeconds", Figures.measureSeconds(relay::startRelay));
-        relay.getProcess().kill();
         figures.put("dataDirectoryByteCount", FileTrees.countBytes(relay.getDataDirectory()));
         return _ -> figures;
     }
