@@ -1,8 +1,5 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.model.Table;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
@@ -68,33 +65,7 @@ final class ChunkEncoder {
         }
         BitSet changedColumns =
                 group.operation() == Operation.UPDATE ? findChangedColumns(group.table(), entries) : null;
-        String format = System.getProperty("slicerelay.updateFormat", "masked");
-        if (format.equals("whole")) {
-            changedColumns = null;
-        } else if (format.equals("changed") && changedColumns != null) {
-            omitUnchangedColumns(group.table(), changedColumns, images);
-        }
         return ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), changedColumns, images);
-    }
-
-    /** Replaces unchanged values with NULL. Right only for an office that has the row and no exceptions. */
-    private void omitUnchangedColumns(int tableIndex, BitSet changedColumns, List<byte[]> images) {
-        Table table = ledger.getSchema().getTable(tableIndex);
-        BitSet sent = (BitSet) changedColumns.clone();
-        table.keyColumns().forEach(sent::set);
-        RowReader reader = new RowReader(table.columns());
-        RowWriter writer = new RowWriter(table.columns().size());
-        images.replaceAll(image -> {
-            reader.wrap(image);
-            for (int column = 0; column < table.columns().size(); column++) {
-                if (sent.get(column)) {
-                    writer.addValue(reader, column);
-                } else {
-                    writer.addNull();
-                }
-            }
-            return writer.finishRow();
-        });
     }
 
     private @Nullable BitSet findChangedColumns(int table, List<RowGroup.Entry> entries) {
