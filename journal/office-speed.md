@@ -60,7 +60,7 @@ The office floor was 11 to 14 s. The source, relays and harness took 2.2 to 3 of
 - **Checkpoints** run on a second thread, at a random WAL size of 16 to 32 MiB. That of a large delivery waits 30 to 60 s, since it writes as much again while other offices are still committing. The jitter and the delay were not measured alone.
 - **At most two large inserts per core run on a machine** (`LoadPermit`), so that one office's flush overlaps the next one's computation. With 50 gainers and the disk capped at 200 MiB/s, the move took 53 s against 61 s, and the median office 41 s against 57 s. Where the disk is not the limit it gained nothing: 30 s against 28 s. The first version never held its lock, because `Files.setLastModifiedTime` closes a descriptor of the file.
 
-Updates carry whole rows, and the office writes only the changed columns, so a live update touches no index. Writing all columns was not timed.
+Updates carry whole rows, and the office writes only the changed columns, so a live update touches no index. See [update-format.md](update-format.md).
 
 ## Misses
 

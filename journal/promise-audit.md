@@ -41,6 +41,7 @@ restores, credentials and large slices were not audited.
 | 6284d3f | 42 at random, with 12 power losses, relay disk rollbacks and two rule changes | 348,540 | 5,863 | 0 | under 0.1 s |
 | bbe4afe's change | Source power loss behind a partition, which lost 15 asynchronous commits; clock steps of 2 h; full disks; two rule changes; all relays down | 106,240 | 4,218 | 0 | 28.1 s, of which 21 s had no relay |
 | 27d9fdf | Two rule changes, power loss on both office machines and on all relays, of which one returned | 107,969 | 1,543 | 0 | 12.9 s, with the relay's start |
+| 5dfdbd4 | The first run's faults, repeated after the last fix | 391,704 | 4,466 | 0 | 3.8 s |
 
 In the third run, the backward clock step stopped eight of the auditor's own writers, so its later faults met little
 load. The fourth run repeats those under full load, except the full disks.

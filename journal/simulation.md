@@ -56,3 +56,5 @@ reconciliations for each catch-up. Three quarters of the seeds now touch the off
 Seeds 0 to 10,001 passed after the first five fixes. Seeds 10,002 to 20,003 found the last two bugs, in two runs. All
 20,004 then passed. A run of 10,002 takes five minutes on 8 cores, and holds about 257,000 live deliveries, 16,000
 catch-ups, 61,000 reconciliations, 48,000 resumed transfers, 31,000 spilled plans and 1,400 damaged stores.
+
+Seeds 0 to 9,999 passed again after the last refactorings, on commit cf4daa5.
