@@ -35,7 +35,16 @@ Every run verified 52 offices.
 With SQLite offices, the rate and lag targets hold in two rounds of three. The move and CPU targets are missed, and with
 PostgreSQL offices all four are. The peer's median lag is below the 10 ms polling interval, and slicerelay's is 62 to 154 ms.
 
-## What limits each figure
+The same command on 5dfdbd4, after the office's pacing and journal changes:
+
+| | Logical replication | SQLite offices | PostgreSQL offices |
+|---|---|---|---|
+| Move, s | 42.1 / 46.4 / 32.7 | 7.1 / 7.6 / 8.4 | 22.1 / 27.3 / 21.6 |
+| Sustainable changes/s | 4,757 / 4,757 / 5,657 | 22,627 / 32,000 / 19,027 | 8,000 / 16,000 / 11,314 |
+| Central cores at the peer's rate | 4.53 / 4.63 / 4.17 | 1.25 / 1.31 / 1.27 | 1.32 / 1.39 / 1.39 |
+| p99 lag at the peer's rate, ms | 540 / 281 / 568 | 184 / 184 / 194 | 266 / 228 / 446 |
+
+## What limited each figure in the first rounds
 
 - **The move** is bound by office CPU: SQLite offices use 5.8 to 6.1 of the 8 cores during it, and the relay 0.7 to 0.9.
 - **The rate.** With SQLite offices, p99 lag jumps from 0.2–0.4 s to about 5 s within one step, and the writers fall behind
