@@ -31,3 +31,7 @@ An office's peak resident size was 80 MiB with spooling and 82–83 MiB with str
 Option 3. On 10 Mbit/s it cuts the median by 23% for one office and by 36% for 25.
 
 It gains nothing when the relay and many offices saturate the same cores over loopback: the median was 9% worse, inside the range of the spool-first runs. Offices that start early take CPU from the relay that is still sending to them, which is the likely cause. A deployed relay has its own machine, so no rule was added for that case.
+
+## The assumed apply rate
+
+A dark office's 2.7 million rows, mostly updates, apply at 60,000 to 90,000 rows/s, not the 250,000 that the rule above assumed. Its return took 50 s on loopback and 77 s on 10 Mbit/s, which is past P3's 60 s. With 100,000 rows/s assumed, two faster machines took 34.9 and 36.3 s on loopback and 35.2 and 36.2 s on 10 Mbit/s. The machines differ, so only the gap between the links is comparable: 27 s before, and under 1 s after.

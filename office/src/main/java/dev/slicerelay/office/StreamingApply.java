@@ -29,7 +29,7 @@ final class StreamingApply {
     /** Stays below the 5 s busy timeout that is common among SQLite drivers. */
     private static final long DEFAULT_OVERLAP_MILLIS = 4_000;
 
-    private static final long APPLIED_ROWS_PER_MILLI = 250;
+    private static final long APPLIED_ROWS_PER_MILLI = 100;
 
     private final Spool spool;
     private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
