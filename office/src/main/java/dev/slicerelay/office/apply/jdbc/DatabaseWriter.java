@@ -4,7 +4,6 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.Migration;
@@ -23,6 +22,7 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -194,6 +194,7 @@ final class DatabaseWriter implements AutoCloseable {
         // A migration may rebuild a table by dropping it, which would cascade.
         boolean migrating = storedSchema != null && !storedSchema.equals(work.schema());
         ApplyMode mode = firstMode;
+        SQLException lastFailure = null;
         while (usable) {
             boolean committed = false;
             try {
@@ -220,13 +221,14 @@ final class DatabaseWriter implements AutoCloseable {
                 }
                 LOG.debug("Repeating a transaction that failed in mode {}", mode, e);
                 mode = fallback;
+                lastFailure = e;
             } finally {
                 if (!committed) {
-                    rollbackWork(work);
+                    lastFailure = rollbackWork(work).orElse(lastFailure);
                 }
             }
         }
-        throw new OfficeDatabaseException("the office database connection failed during a rollback");
+        throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
     /** Returns whether it committed. */
@@ -327,13 +329,15 @@ final class DatabaseWriter implements AutoCloseable {
         runOrInvalidate(pending::commitTransaction);
     }
 
-    private void rollbackWork(Work work) {
+    /** Returns the failure of the rollback, if any. */
+    private Optional<SQLException> rollbackWork(Work work) {
         try {
             dialect.rollbackTransaction();
             work.pending().rollbackTransaction();
+            return Optional.empty();
         } catch (SQLException e) {
-            LOG.debug("Rollback failed, so the connection is replaced", e);
             usable = false;
+            return Optional.of(e);
         }
     }
 
