@@ -1,0 +1,23 @@
+# Soaks
+
+`tools/fault-test local --scenario testkit/scenarios/wholesale --soak --concurrent-faults 1 --step-seconds 0`, on one 8-core
+machine. Each cell is the highest value in MB in each sixth of the run.
+
+| | 1fca60e, 60 minutes | 5dfdbd4, 27 minutes |
+|---|---|---|
+| Faults; states checked; wrong | 897; 81,421; 0 | 403; 33,241; 0 |
+| Relay memory | 463, 429, 439, 492, 482, 466 | 382, 400, 442, 462, 447, 492 |
+| Relay disk | 51, 14, 15, 63, 51, 35 | 14, 19, 45, 60, 15, 25 |
+| Office memory | 100, 101, 101, 100, 102, 102 | 98, 99, 99, 98, 99, 99 |
+| Office disk | 16, 16, 14, 17, 17, 20 | 33, 50, 38, 34, 34, 34 |
+| Journal | 15, 11, 14, 11, 14, 15 | 12, 10, 11, 14, 10, 12 |
+| Horizon table | 0.8, 1.0, 1.3, 1.9, 2.0, 2.4 | 0.5, 0.5, 0.5, 0.7, 0.9, 1.0 |
+
+**The horizon table has not been shown to level off.** The test's 2 MiB of slack hid its growth in the first run. The guess was
+that a source crash every 95 s kept resetting autovacuum's counters, so relays now vacuum the table themselves. In the second run
+it stayed level for 13 minutes and then grew again. The guess is therefore at best incomplete; heap and index were not measured
+separately.
+
+**The second run failed on a warning.** An office's PostgreSQL crashed during a rollback, and the office's message left out the
+cause, so the test could not attribute it to the fault. The office recovered in 5 s. It now reports the driver's error. No test
+forces that timing, and the soak was not repeated.
