@@ -155,8 +155,8 @@ final class Fleet {
     private MachineReport runOffices(
             Run run, FleetRecords records, PreparedSource source, Product product, UsageMonitor monitor)
             throws Exception {
-        List<Integer> offices = run.dataset().getOffices().stream()
-                .filter(office -> office % officeMachineCount == index)
+        List<Integer> offices = run.options().getRunningOffices().stream()
+                .filter(office -> office / run.options().getOfficeStride() % officeMachineCount == index)
                 .toList();
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
@@ -178,11 +178,11 @@ final class Fleet {
         Run.monitorSourceMachine(monitor, source.postmasterPid());
         ObjectNode setup = source.setup();
         setup.putPOJO("relayStartSeconds", awaitRecords(records, "relay-start", relayAddresses.size(), Double.class));
-        LOG.info("Waiting for {} offices", run.dataset().getOffices().size());
+        LOG.info("Waiting for {} offices", run.options().getRunningOffices().size());
         setup.put(
                 "officeStartSeconds",
                 Figures.measureSeconds(
-                        () -> product.waitForOffices(run.dataset().getOffices())));
+                        () -> product.waitForOffices(run.options().getRunningOffices())));
         return run.runScenarios(product, null, setup, end -> {
             records.addRecord(qualifyName("end"), end);
             LOG.info("Waiting for the machines to verify their offices and report");

@@ -79,7 +79,8 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
                     : 0;
             List<MachineReport> machines =
                     collector.collectReports(new RunEnd(workload.chooseOfficesToVerify(), floorListId));
-            Observations observations = new Observations(workload.getRecording(), machines);
+            Observations observations =
+                    new Observations(workload.getRecording(), options.getRunningOffices(), machines);
             ObjectNode result = describeRun(machines).set("setup", setup);
             for (Map.Entry<String, Scenario.Evaluation> scenario : evaluations.entrySet()) {
                 result.withObjectProperty("scenarios")
@@ -100,7 +101,10 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
                 .put("formatVersion", 1)
                 .put("profile", options.getProfile().toString())
                 .putPOJO("scale", dataset.getScale())
-                .put("checksumOnlyOfficeCount", dataset.getOffices().size() - options.getProcessOfficeCount())
+                .put(
+                        "checksumOnlyOfficeCount",
+                        options.getRunningOffices().size()
+                                - options.getProcessOffices().size())
                 .put("offeredChangesPerSecond", options.getChangeRate())
                 .putPOJO(
                         "machines",

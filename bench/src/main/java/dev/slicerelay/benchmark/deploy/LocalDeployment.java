@@ -40,8 +40,8 @@ public final class LocalDeployment implements AutoCloseable {
             Path directory) {
         this.product = product;
         this.sourceHost = sourceHost;
-        offices = dataset.getOffices();
-        processOffices = offices.subList(0, options.getProcessOfficeCount());
+        offices = options.getRunningOffices();
+        processOffices = options.getProcessOffices();
         relays = IntStream.rangeClosed(1, options.getRelayCount())
                 .mapToObj(number -> new RelayHost(
                         product, monitor, "127.0.0.1:" + Ports.allocatePort(), directory.resolve("relay-" + number)))

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -56,10 +57,11 @@ public final class OfficeHost implements AutoCloseable {
     }
 
     public void startOffices(List<Integer> startedOffices, List<String> relayAddresses) throws Exception {
+        Set<Integer> processOffices = Set.copyOf(options.getProcessOffices());
         Parallel.forEach(startedOffices, Parallel.CORE_COUNT, office -> {
             Path tokenFile = resolveFile(office, "office.token");
             Path deliveryLog = resolveFile(office, "deliveries.log");
-            if (office > options.getProcessOfficeCount()) {
+            if (!processOffices.contains(office)) {
                 checksumClients.put(office, new ChecksumClient(relayAddresses, tokenFile, deliveryLog));
             } else {
                 OfficeProcess process = new OfficeProcess(

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,6 +58,13 @@ public final class Options {
             paramLabel = "N",
             description = "Offices that are real processes. The others are checksum-only clients.")
     private @Nullable Integer processOfficeCount;
+
+    @Option(
+            names = "--office-stride",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Runs only every Nth office, which is one of N office machines. Default: ${DEFAULT-VALUE}.")
+    private int officeStride;
 
     @Option(
             names = "--relays",
@@ -167,9 +175,22 @@ public final class Options {
         return new PeakLoad.Settings(getChangeRate(), maximumRowCount, clientCount);
     }
 
-    public int getProcessOfficeCount() {
-        return Math.min(
-                createScale().officeCount(), requireNonNullElse(processOfficeCount, profile.processOfficeCount));
+    public int getOfficeStride() {
+        return officeStride;
+    }
+
+    public List<Integer> getRunningOffices() {
+        return IntStream.rangeClosed(1, createScale().officeCount())
+                .filter(office -> office % officeStride == 0)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the running offices that are processes. The others are checksum-only clients. */
+    public List<Integer> getProcessOffices() {
+        return getRunningOffices().stream()
+                .limit(requireNonNullElse(processOfficeCount, profile.processOfficeCount))
+                .toList();
     }
 
     public int getRelayCount() {

@@ -8,6 +8,7 @@ import dev.slicerelay.finvale.Transaction.Commit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
@@ -20,7 +21,11 @@ public final class Observations {
     private final List<MachineReport> machines;
     private final Map<Integer, DeliveryLog> deliveries = new HashMap<>();
 
-    public Observations(Recording recording, List<MachineReport> machines) {
+    private final Set<Integer> runningOffices;
+
+    /** Each of {@code runningOffices} must be in a report. Other offices are left out of every figure. */
+    public Observations(Recording recording, List<Integer> runningOffices, List<MachineReport> machines) {
+        this.runningOffices = Set.copyOf(runningOffices);
         this.recording = recording;
         this.machines = machines;
         machines.forEach(machine -> deliveries.putAll(machine.deliveries()));
@@ -42,6 +47,7 @@ public final class Observations {
     public List<DeliveryLog.Entry> findDeliveries(Commit commit, List<Integer> offices) {
         long horizon = recording.findHorizon(commit).number();
         return offices.stream()
+                .filter(runningOffices::contains)
                 .map(office -> getDeliveryLog(office)
                         .findDelivery(horizon)
                         .orElseThrow(() ->
@@ -66,7 +72,7 @@ public final class Observations {
             long horizon = recording.findHorizon(commit).number();
             long commitMicros = recording.findCommitMicros(commit);
             for (int office : recording.findAffectedOffices(commit, horizon)) {
-                if (officeFilter.test(office)) {
+                if (runningOffices.contains(office) && officeFilter.test(office)) {
                     getDeliveryLog(office)
                             .findDelivery(horizon)
                             .ifPresentOrElse(

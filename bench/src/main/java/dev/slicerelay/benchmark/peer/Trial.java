@@ -198,6 +198,7 @@ final class Trial {
         drainDeliveries();
         return new Observations(
                 recording,
+                dataset.getOffices(),
                 List.of(MachineReport.createReport(monitor, ClockOffset.SAME_MACHINE, List.of())
                         .withOffices(replication.readDeliveryLogs(), List.of(), List.of())));
     }

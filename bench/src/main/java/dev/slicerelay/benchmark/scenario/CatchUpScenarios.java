@@ -21,7 +21,7 @@ final class CatchUpScenarios {
     /** Offices miss 30 million updates of 2 million of their prices, and one gained and one lost list. */
     static Scenario.Evaluation runDarkOffice(Workload workload) throws Exception {
         OfficeHost host = workload.getDeployment().getOfficeHost();
-        List<Integer> allOffices = workload.getDataset().getOffices();
+        List<Integer> allOffices = workload.getOptions().getRunningOffices();
         List<Integer> darkOffices = allOffices.subList(0, workload.getOptions().getDarkOfficeCount());
         workload.verifyRandomOffices(darkOffices, 5);
         List<PriceList> updatedLists = workload.createLists(workload.scaleSize(2_000_000), darkOffices);
@@ -82,7 +82,7 @@ final class CatchUpScenarios {
         Commit lastMissed = workload.commitTransaction(Transaction.createBroadcast());
         deployment
                 .getProduct()
-                .waitForOffices(workload.getDataset().getOffices().stream()
+                .waitForOffices(workload.getOptions().getRunningOffices().stream()
                         .filter(office -> !offices.contains(office))
                         .toList());
         long startMicros = Transaction.readClockMicros();

@@ -62,7 +62,7 @@ final class FailoverScenarios {
     /** After an earlier fault, offices return gradually. Waits for half of the relay's share, and returns its count. */
     private static int awaitOffices(Workload workload, RelayHost relay) {
         int minimumCount = Math.ceilDiv(
-                workload.getDataset().getOffices().size(),
+                workload.getOptions().getRunningOffices().size(),
                 2 * workload.getDeployment().getRelays().size());
         Polling.waitUntil(
                 "the relay has " + minimumCount + " offices",

@@ -123,7 +123,7 @@ final class LoadScenarios {
                                     .mapToDouble(update -> observations
                                             .findPropagation(
                                                     update,
-                                                    workload.getDataset().getOffices())
+                                                    workload.getOptions().getRunningOffices())
                                             .toSeconds())));
         }
     }

@@ -68,7 +68,7 @@ public final class Workload implements AutoCloseable {
     /** Waits until every office has logged a delivery that includes all transactions so far. */
     public void drainDeliveries() throws SQLException {
         commitTransaction(Transaction.createBroadcast());
-        product.waitForOffices(dataset.getOffices());
+        product.waitForOffices(options.getRunningOffices());
         horizons.readNewHorizons();
     }
 
@@ -85,9 +85,8 @@ public final class Workload implements AutoCloseable {
 
     /** Returns a random sample of the offices, some gainers and losers, and the offices that a scenario singled out. */
     public Set<Integer> chooseOfficesToVerify() {
-        verifyRandomOffices(
-                dataset.getOffices().subList(0, options.getProcessOfficeCount()), options.getVerifiedOfficeCount());
-        verifyRandomOffices(dataset.getOffices(), 5);
+        verifyRandomOffices(options.getProcessOffices(), options.getVerifiedOfficeCount());
+        verifyRandomOffices(options.getRunningOffices(), 5);
         findAppliedMove().ifPresent(move -> {
             verifyRandomOffices(move.gainers(), 3);
             verifyRandomOffices(move.losers(), 3);
@@ -97,6 +96,7 @@ public final class Workload implements AutoCloseable {
 
     void verifyRandomOffices(List<Integer> candidates, int count) {
         List<Integer> shuffled = new ArrayList<>(candidates);
+        shuffled.retainAll(options.getRunningOffices());
         Collections.shuffle(shuffled);
         shuffled.stream().limit(count).forEach(officesToVerify::add);
     }
