@@ -11,8 +11,14 @@ record JoinEdge(Relation from, Relation to, boolean leadsToParent, String joinCo
     String formatQuery(String fromPredicate) {
         String fromAlias = leadsToParent ? "child" : "parent";
         String toAlias = leadsToParent ? "parent" : "child";
-        return "SELECT " + fromAlias + ".tableoid, " + fromAlias + ".ctid, " + toAlias + ".tableoid, " + toAlias
-                + ".ctid FROM " + from.formatSubquery(fromPredicate, fromAlias) + " JOIN "
+        return "SELECT " + fromAlias + ".tableoid, " + fromAlias + ".ctid, " + toAlias + ".tableoid AS to_table, "
+                + toAlias
+                + ".ctid AS to_row FROM " + from.formatSubquery(fromPredicate, fromAlias) + " JOIN "
                 + to.formatSubquery(predicate, toAlias) + " ON " + joinCondition;
+    }
+
+    /** Returns a query for the distinct second rows of the pairs of {@link #formatQuery}. */
+    String formatTargetQuery(String fromPredicate) {
+        return "SELECT DISTINCT to_table, to_row FROM (" + formatQuery(fromPredicate) + ") pair";
     }
 }

@@ -4,12 +4,16 @@ import dev.slicerelay.testkit.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Queries only the rows that a slice reaches, so the cost follows the size of the slice and not of the source. */
 final class QueriedTupleGraph implements TupleGraph {
+    private static final int ROWS_PER_PREDICATE = 100_000;
+
     private final Connection connection;
 
     QueriedTupleGraph(Connection connection) {
@@ -30,20 +34,23 @@ final class QueriedTupleGraph implements TupleGraph {
     public List<TupleId> followEdge(JoinEdge edge, Set<TupleId> fromRows) throws SQLException {
         List<TupleId> rows = new ArrayList<>();
         for (String predicate : formatPredicates(fromRows)) {
-            Queries.forEachRow(connection, edge.formatQuery(predicate), result -> rows.add(TupleId.read(result, 3)));
+            Queries.forEachRow(
+                    connection, edge.formatTargetQuery(predicate), result -> rows.add(TupleId.read(result, 1)));
         }
         return rows;
     }
 
-    /** Returns one predicate for each partition, which together match exactly {@code rows}. */
+    /** Returns disjoint predicates of bounded size, which together match exactly {@code rows}. */
     static List<String> formatPredicates(Set<TupleId> rows) {
         return rows.stream()
-                .collect(Collectors.groupingBy(
-                        TupleId::tableOid, Collectors.mapping(TupleId::ctid, Collectors.joining("\",\""))))
-                .entrySet()
+                .sorted(Comparator.comparingLong(TupleId::blockNumber))
+                .collect(Collectors.groupingBy(TupleId::tableOid))
+                .values()
                 .stream()
-                .map(entry ->
-                        "tableoid = " + entry.getKey() + " AND ctid = ANY ('{\"" + entry.getValue() + "\"}'::tid[])")
+                .flatMap(partition -> partition.stream().gather(Gatherers.windowFixed(ROWS_PER_PREDICATE)))
+                .map(batch -> "tableoid = " + batch.getFirst().tableOid() + " AND ctid = ANY ('{\""
+                        + batch.stream().map(TupleId::formatCtid).collect(Collectors.joining("\",\""))
+                        + "\"}'::tid[])")
                 .toList();
     }
 }

@@ -4,9 +4,18 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 
 /** The physical address of a source row, which identifies it for as long as one snapshot is in use. */
-record TupleId(long tableOid, String ctid) {
+record TupleId(long tableOid, long blockNumber, int itemNumber) {
     /** Reads {@code tableoid} at {@code columnIndex} and {@code ctid} from the next column. */
     static TupleId read(ResultSet result, int columnIndex) throws SQLException {
-        return new TupleId(result.getLong(columnIndex), result.getString(columnIndex + 1));
+        String ctid = result.getString(columnIndex + 1);
+        int commaIndex = ctid.indexOf(',');
+        return new TupleId(
+                result.getLong(columnIndex),
+                Long.parseLong(ctid, 1, commaIndex, 10),
+                Integer.parseInt(ctid, commaIndex + 1, ctid.length() - 1, 10));
+    }
+
+    String formatCtid() {
+        return "(" + blockNumber + "," + itemNumber + ")";
     }
 }
