@@ -6,9 +6,11 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.SliceView;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +28,14 @@ final class Auditor {
     /** How much more often an office is audited when it reports writes by another program. */
     private static final int REQUESTED_FREQUENCY_FACTOR = 30;
 
-    private final SessionContext context;
+    private final DeliveryRuntime runtime;
+    private final Duration minInterval;
+    private final AuditBudget budget;
+    private final Link link;
+    private final SessionExecutor executor;
     private final Ledger ledger;
-    private final Runnable requestRepair;
+    private final String officeId;
+    private final Supplier<OfficeReport> latestReport;
     private final List<Request> queuedRequests = new ArrayList<>();
     private final List<Request> activeRequests = new ArrayList<>();
     private @Nullable Audit audit;
@@ -41,19 +48,37 @@ final class Auditor {
 
     private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {}
 
-    Auditor(SessionContext context, Ledger ledger, Runnable requestRepair) {
-        this.context = context;
+    Auditor(
+            DeliveryRuntime runtime,
+            Duration minInterval,
+            AuditBudget budget,
+            Link link,
+            SessionExecutor executor,
+            Ledger ledger,
+            String officeId,
+            Supplier<OfficeReport> latestReport) {
+        this.runtime = runtime;
+        this.minInterval = minInterval;
+        this.budget = budget;
+        this.link = link;
+        this.executor = executor;
         this.ledger = ledger;
-        this.requestRepair = requestRepair;
-        lastAuditNanos = context.getRuntime().getNanos();
+        this.officeId = officeId;
+        this.latestReport = latestReport;
+        lastAuditNanos = runtime.getNanos();
     }
 
     long getRepairedRowCount() {
         return repairedRowCount;
     }
 
+    /** Returns whether an audit found a difference that no reconciliation has repaired yet. */
+    boolean isRepairRequired() {
+        return unrepairedResult != null;
+    }
+
     long getStalledNanos() {
-        return audit == null ? 0 : context.getRuntime().getNanos() - lastAuditNanos;
+        return audit == null ? 0 : runtime.getNanos() - lastAuditNanos;
     }
 
     /** Queues an operator's audit. With {@code repair}, {@code result} completes once the office has applied the repair. */
@@ -69,11 +94,7 @@ final class Auditor {
         SliceView view = ledger.findView(horizon, slot);
         if (view != null) {
             DifferenceReport report = new DifferenceReport(view);
-            audit = new Audit(
-                    view,
-                    new Comparison(view, report),
-                    report,
-                    new Inspection(context.getLink(), context.getRuntime().createId()));
+            audit = new Audit(view, new Comparison(view, report), report, new Inspection(link, runtime.createId()));
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
             continueAudit(audit);
@@ -85,9 +106,8 @@ final class Auditor {
         byte[] answer = current == null ? null : current.inspection().addPage(page);
         if (current != null && answer != null) {
             runningTask = CompletableFuture.runAsync(
-                    () -> current.comparison().processAnswer(answer),
-                    context.getRuntime().auditExecutor());
-            context.continueOnLink(runningTask, _ -> {
+                    () -> current.comparison().processAnswer(answer), runtime.auditExecutor());
+            executor.continueAfter(runningTask, _ -> {
                 if (current.equals(audit)) {
                     continueAudit(current);
                 }
@@ -107,7 +127,7 @@ final class Auditor {
     }
 
     void onReconciled() {
-        lastAuditNanos = context.getRuntime().getNanos();
+        lastAuditNanos = runtime.getNanos();
         if (unrepairedResult != null) {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
             completeRequests(unrepairedResult);
@@ -119,20 +139,19 @@ final class Auditor {
         cancelAudit();
         queuedRequests.addAll(activeRequests);
         queuedRequests.forEach(request -> request.result()
-                .completeExceptionally(new IllegalStateException("office " + context.getOfficeId() + " disconnected")));
+                .completeExceptionally(new IllegalStateException("office " + officeId + " disconnected")));
     }
 
     private boolean reserveBackgroundAudit() {
-        OfficeReport report = context.getReport();
-        long interval = Math.max(
-                context.getOptions().auditInterval().toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
-        long elapsed = context.getRuntime().getNanos() - lastAuditNanos;
+        OfficeReport report = latestReport.get();
+        long interval = Math.max(minInterval.toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
+        long elapsed = runtime.getNanos() - lastAuditNanos;
         return elapsed >= (report.auditRequested() ? interval / REQUESTED_FREQUENCY_FACTOR : interval)
-                && context.getHub().getAuditBudget().tryReserve(report.auditRequested(), report.rowCount());
+                && budget.tryReserve(report.auditRequested(), report.rowCount());
     }
 
     private void continueAudit(Audit current) {
-        lastAuditNanos = context.getRuntime().getNanos();
+        lastAuditNanos = runtime.getNanos();
         if (!current.comparison().isComplete()) {
             current.inspection().sendQuery(current.comparison().getQuery());
             return;
@@ -145,15 +164,14 @@ final class Auditor {
         if (report.getDifferenceCount() > 0) {
             LOG.warn(
                     "Office {} differs from its slice in {} rows of tables {}; repairing",
-                    context.getOfficeId(),
+                    officeId,
                     report.getDifferenceCount(),
                     report.getSamples().stream()
                             .map(DifferenceReport.Sample::table)
                             .distinct()
                             .toList());
-            unrepairedResult = result;
             // The repair's inspection ends this one. An office that disconnects before then requests a new audit.
-            requestRepair.run();
+            unrepairedResult = result;
             if (activeRequests.stream().noneMatch(Request::repair)) {
                 completeRequests(result);
             }

@@ -5,91 +5,73 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** The sessions of one relay, and the state of its ledger as they see it. Thread-safe. */
+/** The sessions of one relay, and this package's entry point for capture, transport and operators. Thread-safe. */
 public final class DeliveryHub implements SessionAcceptor {
-    /** How long after its last confirmation from the source a relay tells offices to look for another. */
-    private static final long READY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     private final DeliveryRuntime runtime;
     private final DeliveryOptions options;
     private final SessionObserver observer;
     private final AuditBudget auditBudget;
+    private final Readiness readiness;
+    private final DeliveryLoopFactory loopFactory;
+    private final HorizonWaiters horizonWaiters = new HorizonWaiters();
     /** The latest session of each office. A closed one stays while it holds resumable work. */
     private final Map<String, Session> sessions = new ConcurrentSkipListMap<>();
-
-    private List<Runnable> horizonWaiters = new ArrayList<>();
-    private volatile @Nullable Generation generation;
-    private volatile @Nullable Confirmation confirmation;
-    private volatile long readySinceNanos;
-
-    /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
-    record Confirmation(Generation generation, long asOfNanos, History history) {}
 
     public DeliveryHub(DeliveryRuntime runtime, DeliveryOptions options, SessionObserver observer) {
         this.runtime = runtime;
         this.options = options;
         this.observer = observer;
         auditBudget = new AuditBudget(runtime.nanoClock());
+        readiness = new Readiness(runtime.nanoClock());
+        loopFactory = new DeliveryLoopFactory(runtime, options, observer, horizonWaiters, auditBudget);
     }
 
     /** Serves offices from {@code ledger} after the next {@link #confirmCurrent}. Called by the capture thread. */
     public void attachLedger(Ledger ledger, long storedRowCount) {
         auditBudget.setStoredRowCount(storedRowCount);
-        generation = new Generation(
+        readiness.setGeneration(new Generation(
                 ledger,
                 SchemaCodec.hashSchema(ledger.getSchema()),
-                new ChunkEncoder(ledger, options, runtime.nanoClock()));
+                new ChunkEncoder(ledger, options, runtime.nanoClock())));
     }
 
-    /** Sends all offices away. Called by the capture thread, or after it has stopped. */
+    /** Ends all sessions. Called by the capture thread, or after it has stopped. */
     public void detachLedger(String reason) {
-        generation = null;
-        confirmation = null;
+        readiness.clearGeneration();
         sessions.values().forEach(session -> session.terminate(reason));
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
-        Generation current = generation;
-        if (current != null) {
-            if (!isReady()) {
-                readySinceNanos = runtime.getNanos();
-            }
-            confirmation = new Confirmation(current, asOfNanos, history);
-        }
+        readiness.confirmCurrent(asOfNanos, history);
     }
 
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
-        List<Runnable> waiters;
-        synchronized (this) {
-            waiters = horizonWaiters;
-            horizonWaiters = new ArrayList<>();
-        }
-        waiters.forEach(Runnable::run);
+        horizonWaiters.notifyNewHorizon();
     }
 
     @Override
     public boolean hasBeenReady(Duration duration) {
-        Confirmation latest = confirmation;
-        long sinceNanos = readySinceNanos;
-        long nowNanos = runtime.getNanos();
-        return latest != null
-                && nowNanos - latest.asOfNanos() < READY_TIMEOUT_NANOS
-                && nowNanos - sinceNanos >= duration.toNanos();
+        return readiness.hasBeenReady(duration);
     }
 
     @Override
     public Link.Listener openSession(Message.Hello hello, Link link) {
-        Session session = new Session(this, runtime, options, link, hello);
+        Session session = new Session(
+                runtime.nanoClock(),
+                options.silenceTimeout(),
+                readiness,
+                observer,
+                loopFactory,
+                released -> sessions.remove(hello.officeId(), released),
+                link,
+                hello);
         session.start(sessions.put(hello.officeId(), session));
         return session;
     }
@@ -117,37 +99,5 @@ public final class DeliveryHub implements SessionAcceptor {
         return session == null
                 ? CompletableFuture.failedFuture(new IllegalStateException("office " + officeId + " is not connected"))
                 : session.auditOffice(repair);
-    }
-
-    /** Runs {@code task} once {@code ledger} has passed {@code horizon}. */
-    void runAfterHorizon(Ledger ledger, long horizon, Runnable task) {
-        synchronized (this) {
-            if (ledger.getHead().horizon() <= horizon) {
-                horizonWaiters.add(task);
-                return;
-            }
-        }
-        task.run();
-    }
-
-    boolean isCurrent(Generation candidate) {
-        return candidate.equals(generation);
-    }
-
-    @Nullable
-    Confirmation getConfirmation() {
-        return confirmation;
-    }
-
-    SessionObserver getObserver() {
-        return observer;
-    }
-
-    AuditBudget getAuditBudget() {
-        return auditBudget;
-    }
-
-    void removeSession(Session session) {
-        sessions.remove(session.getOfficeId(), session);
     }
 }

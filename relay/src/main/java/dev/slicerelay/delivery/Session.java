@@ -3,16 +3,22 @@ package dev.slicerelay.delivery;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.delivery.SessionState.Admitting;
+import dev.slicerelay.delivery.SessionState.Closed;
+import dev.slicerelay.delivery.SessionState.Released;
+import dev.slicerelay.delivery.SessionState.Serving;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.OfficeReport;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>An office is admitted only after the relay has confirmed, since the connection was made, that it is current with the
  * source. A relay with an old disk or no path to the source therefore never sends a row.
  */
-final class Session implements Link.Listener, SessionContext {
+final class Session implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Message.Heartbeat.INTERVAL_MILLIS);
     private static final long ADMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
@@ -32,77 +38,59 @@ final class Session implements Link.Listener, SessionContext {
     private static final long RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_PENDING_EXCEPTION_PAGES = 4;
 
-    private final DeliveryHub hub;
-    private final DeliveryRuntime runtime;
-    private final DeliveryOptions options;
+    private final LongSupplier nanoClock;
+    private final Duration silenceTimeout;
+    private final Readiness readiness;
+    private final SessionObserver observer;
+    private final DeliveryLoopFactory loopFactory;
+    private final Consumer<Session> releaseHandler;
     private final Link link;
     private final Message.Hello hello;
+    private final SessionExecutor executor;
     private final long connectedNanos;
 
-    /** The work that this session holds while it has no running loop. */
-    private CompletableFuture<Work> suspendedWork = DeliveryLoop.createNoWork();
-
-    private @Nullable DeliveryLoop loop;
-    private @Nullable Generation generation;
+    private SessionState state = new Admitting(Work.createNone());
     private OfficeReport report;
     private long lastMessageNanos;
     private int pendingExceptionPages;
     private boolean foreignHistory;
-    private volatile boolean closed;
     private volatile SessionStatus status;
 
-    Session(DeliveryHub hub, DeliveryRuntime runtime, DeliveryOptions options, Link link, Message.Hello hello) {
-        this.hub = hub;
-        this.runtime = runtime;
-        this.options = options;
+    /** {@code releaseHandler} is called when the session has ended and holds no resumable work. */
+    Session(
+            LongSupplier nanoClock,
+            Duration silenceTimeout,
+            Readiness readiness,
+            SessionObserver observer,
+            DeliveryLoopFactory loopFactory,
+            Consumer<Session> releaseHandler,
+            Link link,
+            Message.Hello hello) {
+        this.nanoClock = nanoClock;
+        this.silenceTimeout = silenceTimeout;
+        this.readiness = readiness;
+        this.observer = observer;
+        this.loopFactory = loopFactory;
+        this.releaseHandler = releaseHandler;
         this.link = link;
         this.hello = hello;
+        executor = new SessionExecutor(link, () -> status = computeStatus(), this::handleFailure);
         report = hello.report();
-        connectedNanos = runtime.getNanos();
+        connectedNanos = nanoClock.getAsLong();
         lastMessageNanos = connectedNanos;
         status = computeStatus();
     }
 
     void start(@Nullable Session previous) {
         if (previous != null) {
-            suspendedWork = previous.takeWork();
+            state = new Admitting(previous.takeWork());
         }
-        guardTask(this::admitOffice).run();
-        link.schedule(guardTask(this::onTick), TICK_NANOS);
-    }
-
-    @Override
-    public String getOfficeId() {
-        return hello.officeId();
-    }
-
-    @Override
-    public Link getLink() {
-        return link;
-    }
-
-    @Override
-    public DeliveryHub getHub() {
-        return hub;
-    }
-
-    @Override
-    public DeliveryRuntime getRuntime() {
-        return runtime;
-    }
-
-    @Override
-    public DeliveryOptions getOptions() {
-        return options;
-    }
-
-    @Override
-    public OfficeReport getReport() {
-        return report;
+        executor.runTask(this::admitOffice);
+        executor.scheduleTask(this::onTick, TICK_NANOS);
     }
 
     boolean isClosed() {
-        return closed;
+        return executor.isShutDown();
     }
 
     SessionStatus getStatus() {
@@ -119,22 +107,21 @@ final class Session implements Link.Listener, SessionContext {
 
     /** Sends a message from any thread. */
     void sendMessage(Message message) {
-        link.execute(guardTask(() -> {
+        executor.execute(() -> {
             link.send(message);
             link.flush();
-        }));
+        });
     }
 
     /** Audits the office. Any thread may call it. */
     CompletableFuture<AuditResult> auditOffice(boolean repair) {
         CompletableFuture<AuditResult> result = new CompletableFuture<>();
         link.execute(() -> {
-            if (closed || loop == null) {
-                result.completeExceptionally(
-                        new IllegalStateException("office " + getOfficeId() + " is not connected"));
+            if (state instanceof Serving serving) {
+                executor.runTask(() -> serving.loop().requestAudit(repair, result));
             } else {
-                loop.getAuditor().requestAudit(repair, result);
-                guardTask(loop::poll).run();
+                result.completeExceptionally(
+                        new IllegalStateException("office " + hello.officeId() + " is not connected"));
             }
         });
         return result;
@@ -142,15 +129,15 @@ final class Session implements Link.Listener, SessionContext {
 
     @Override
     public void onMessage(Message message) {
-        lastMessageNanos = runtime.getNanos();
-        guardTask(() -> dispatchMessage(message)).run();
+        lastMessageNanos = nanoClock.getAsLong();
+        executor.runTask(() -> dispatchMessage(message));
     }
 
     // A link may report these two events from inside send or flush, so they wait for the current task to end.
     @Override
     public void onWritable() {
-        if (loop != null) {
-            link.execute(guardTask(loop::onWritable));
+        if (state instanceof Serving serving) {
+            executor.execute(serving.loop()::onWritable);
         }
     }
 
@@ -159,36 +146,21 @@ final class Session implements Link.Listener, SessionContext {
         link.execute(this::endSession);
     }
 
-    @Override
-    public Runnable guardTask(Runnable task) {
-        return () -> {
-            if (closed) {
-                return;
-            }
-            try {
-                task.run();
-                status = computeStatus();
-            } catch (RuntimeException | InternalError e) {
-                handleFailure(e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
-            }
-        };
-    }
-
     private void dispatchMessage(Message message) {
         switch (message) {
             case Message.Heartbeat _ -> {}
             case Message.Status update -> report = update.report();
             case Message.Ack ack
-            when loop != null -> {
+            when state instanceof Serving serving -> {
                 report = ack.report();
-                requireNonNull(loop).onAck(report);
+                serving.loop().onAck(report);
             }
             case Message.InventoryPage page
-            when loop != null -> requireNonNull(loop).onInventoryPage(page);
+            when state instanceof Serving serving -> serving.loop().onInventoryPage(page);
             case Message.ExceptionPage page -> {
                 link.setReading(++pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
-                continueOnLink(hub.getObserver().storeExceptions(getOfficeId(), page), _ -> {
-                    lastMessageNanos = runtime.getNanos();
+                executor.continueAfter(observer.storeExceptions(hello.officeId(), page), _ -> {
+                    lastMessageNanos = nanoClock.getAsLong();
                     link.setReading(--pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
                 });
             }
@@ -199,17 +171,18 @@ final class Session implements Link.Listener, SessionContext {
     }
 
     private void admitOffice() {
-        DeliveryHub.Confirmation confirmation = hub.getConfirmation();
-        if (confirmation == null || runtime.getNanos() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
+        Readiness.Confirmation confirmation = readiness.getConfirmation();
+        if (confirmation == null || nanoClock.getAsLong() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
         } else if (confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
-            link.schedule(guardTask(this::admitOffice), ADMISSION_RETRY_NANOS);
+            executor.scheduleTask(this::admitOffice, ADMISSION_RETRY_NANOS);
         }
     }
 
     /** Welcomes or rejects the office, or returns false if that cannot be decided yet. */
-    private boolean tryAdmitOffice(DeliveryHub.Confirmation confirmation) {
-        Ledger ledger = confirmation.generation().ledger();
+    private boolean tryAdmitOffice(Readiness.Confirmation confirmation) {
+        Generation generation = confirmation.generation();
+        Ledger ledger = generation.ledger();
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
         if (!inHistory && !confirmation.history().supersedesPosition(position)) {
@@ -222,43 +195,46 @@ final class Session implements Link.Listener, SessionContext {
         }
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()
                 ? OptionalInt.empty()
-                : ledger.tryFindSlot(getOfficeId());
+                : ledger.tryFindSlot(hello.officeId());
         if (slot.isEmpty()) {
             return false;
         }
-        generation = confirmation.generation();
         link.send(new Message.Welcome(hello.schemaHash() == generation.schemaHash() ? null : ledger.getSchema()));
         link.flush();
-        loop = new DeliveryLoop(this, generation, position, slot.getAsInt());
-        loop.start(hello, suspendedWork, !inHistory || slot.getAsInt() == Slices.NOT_FOUND);
+        DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), () -> report);
+        CompletableFuture<Work> inheritedWork = suspendWork();
+        enterState(new Serving(generation, loop));
+        loop.start(hello, slot.getAsInt(), inHistory && slot.getAsInt() != Slices.NOT_FOUND, inheritedWork);
         return true;
     }
 
     private void onTick() {
-        if (generation != null && !hub.isCurrent(generation)) {
+        if (isGenerationReplaced()) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay has replaced its store");
         } else if (pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES
-                && runtime.getNanos() - lastMessageNanos
-                        > options.silenceTimeout().toNanos()) {
+                && nanoClock.getAsLong() - lastMessageNanos > silenceTimeout.toNanos()) {
             rejectOffice(
-                    Rejection.Reason.UNAVAILABLE,
-                    "the office sent nothing for " + options.silenceTimeout().toSeconds() + " s");
-        } else if (loop != null && loop.getStalledNanos() > STALL_TIMEOUT_NANOS) {
+                    Rejection.Reason.UNAVAILABLE, "the office sent nothing for " + silenceTimeout.toSeconds() + " s");
+        } else if (state instanceof Serving serving && serving.loop().getStalledNanos() > STALL_TIMEOUT_NANOS) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office made no progress");
             discardWork();
         } else {
-            link.send(new Message.Heartbeat(hub.isReady()));
+            link.send(new Message.Heartbeat(readiness.isReady()));
             link.flush();
-            link.schedule(guardTask(this::onTick), TICK_NANOS);
-            if (loop != null) {
-                loop.poll();
+            executor.scheduleTask(this::onTick, TICK_NANOS);
+            if (state instanceof Serving serving) {
+                serving.loop().poll();
             }
         }
     }
 
+    private boolean isGenerationReplaced() {
+        return state instanceof Serving serving && !readiness.isCurrent(serving.generation());
+    }
+
     private void handleFailure(Throwable failure) {
-        if (generation == null || hub.isCurrent(generation)) {
-            LOG.warn("Closing the connection of office {}: {}", getOfficeId(), failure.toString());
+        if (!isGenerationReplaced()) {
+            LOG.warn("Closing the connection of office {}: {}", hello.officeId(), failure.toString());
             LOG.debug("Cause of the closed connection", failure);
         }
         if (failure instanceof RowTooLargeException) {
@@ -272,7 +248,7 @@ final class Session implements Link.Listener, SessionContext {
     }
 
     private void rejectOffice(Rejection.Reason reason, String detail) {
-        if (!closed) {
+        if (!isClosed()) {
             endSession();
             link.send(new Rejection(reason, detail));
             link.close();
@@ -280,16 +256,15 @@ final class Session implements Link.Listener, SessionContext {
     }
 
     private void endSession() {
-        if (closed) {
+        if (isClosed()) {
             return;
         }
         status = computeStatus();
-        closed = true;
-        if (loop != null) {
-            suspendedWork = loop.stop().exceptionally(_ -> new Work.None());
-        }
-        hub.getObserver().onSessionClosed(status);
-        if (suspendedWork.isDone() && suspendedWork.resultNow() instanceof Work.None) {
+        executor.shutDown();
+        CompletableFuture<Work> work = suspendWork();
+        enterState(new Closed(work));
+        observer.onSessionClosed(status);
+        if (work.isDone() && work.resultNow() instanceof Work.None) {
             discardWork();
         } else {
             link.schedule(this::discardWork, RESUME_TIMEOUT_NANOS);
@@ -298,30 +273,50 @@ final class Session implements Link.Listener, SessionContext {
 
     /** Ends this session in favour of a newer one of the same office. Any thread may call it. */
     private CompletableFuture<Work> takeWork() {
-        return DeliveryLoop.createNoWork()
+        return Work.createNone()
                 .thenComposeAsync(
                         _ -> {
                             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office has opened another connection");
-                            return removeWork();
+                            return releaseWork();
                         },
                         link);
     }
 
     private void discardWork() {
-        hub.removeSession(this);
-        var _ = removeWork().thenAccept(Work::close);
+        releaseHandler.accept(this);
+        var _ = releaseWork().thenAccept(Work::close);
     }
 
-    private CompletableFuture<Work> removeWork() {
-        CompletableFuture<Work> work = suspendedWork;
-        suspendedWork = DeliveryLoop.createNoWork();
+    /** Returns the work of a closed session, at most once. */
+    private CompletableFuture<Work> releaseWork() {
+        CompletableFuture<Work> work = suspendWork();
+        if (!(state instanceof Released)) {
+            enterState(new Released());
+        }
         return work;
     }
 
+    /** Returns the work of the current state, which the caller is about to leave. */
+    private CompletableFuture<Work> suspendWork() {
+        return switch (state) {
+            case Admitting admitting -> admitting.inheritedWork();
+            case Serving serving -> serving.loop().stop().exceptionally(_ -> new Work.None());
+            case Closed closed -> closed.suspendedWork();
+            case Released _ -> Work.createNone();
+        };
+    }
+
+    private void enterState(SessionState next) {
+        if (!state.allowsTransitionTo(next)) {
+            throw new IllegalStateException("illegal session transition from " + state + " to " + next);
+        }
+        state = next;
+    }
+
     private SessionStatus computeStatus() {
-        long silenceMillis = TimeUnit.NANOSECONDS.toMillis(runtime.getNanos() - lastMessageNanos);
-        if (loop != null) {
-            return loop.getStatus(report, silenceMillis);
+        long silenceMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - lastMessageNanos);
+        if (state instanceof Serving serving) {
+            return serving.loop().getStatus(hello.officeId(), report, silenceMillis);
         }
         return new SessionStatus(
                 hello.officeId(),

@@ -16,6 +16,9 @@ import java.util.OptionalLong;
  * is appended, so the delivery always ends at a horizon that is no older than the connection.
  */
 final class Transfer implements AutoCloseable {
+    /** The id of a transfer that is too small to be worth resuming. */
+    static final long INLINE_ID = 0;
+
     private final Generation generation;
     private final String officeId;
     private final Position from;
@@ -30,7 +33,7 @@ final class Transfer implements AutoCloseable {
 
     private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
 
-    /** Takes ownership of {@code plan}. An {@code id} of 0 marks a transfer that is too small to be worth resuming. */
+    /** Takes ownership of {@code plan}. */
     Transfer(Generation generation, String officeId, Position from, long id, SessionStatus.Phase phase, Plan plan) {
         this.generation = generation;
         this.officeId = officeId;
@@ -76,8 +79,12 @@ final class Transfer implements AutoCloseable {
     /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */
     boolean isResumableBy(Message.Hello hello) {
         // A plan from an inventory fits only the database that was inspected, and a position does not identify that.
-        boolean isFromInventory = phase == SessionStatus.Phase.RECONCILING || phase == SessionStatus.Phase.LOADING;
-        return id != 0 && (hello.transferId() == id || !isFromInventory);
+        return id != INLINE_ID && (hello.transferId() == id || !isFromInventory());
+    }
+
+    /** Returns whether a reconciliation planned this transfer. */
+    boolean isFromInventory() {
+        return phase == SessionStatus.Phase.RECONCILING || phase == SessionStatus.Phase.LOADING;
     }
 
     /** Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}. */

@@ -1,0 +1,48 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.protocol.OfficeReport;
+import java.util.function.Supplier;
+
+/** Wires the delivery loop of an admitted office to the collaborators that all sessions share. Thread-safe. */
+final class DeliveryLoopFactory {
+    private final DeliveryRuntime runtime;
+    private final DeliveryOptions options;
+    private final SessionObserver observer;
+    private final HorizonWaiters horizonWaiters;
+    private final AuditBudget auditBudget;
+
+    DeliveryLoopFactory(
+            DeliveryRuntime runtime,
+            DeliveryOptions options,
+            SessionObserver observer,
+            HorizonWaiters horizonWaiters,
+            AuditBudget auditBudget) {
+        this.runtime = runtime;
+        this.options = options;
+        this.observer = observer;
+        this.horizonWaiters = horizonWaiters;
+        this.auditBudget = auditBudget;
+    }
+
+    DeliveryLoop createLoop(
+            Link link,
+            SessionExecutor executor,
+            Generation generation,
+            String officeId,
+            Supplier<OfficeReport> latestReport) {
+        Ledger ledger = generation.ledger();
+        return new DeliveryLoop(
+                runtime,
+                options,
+                observer,
+                horizonWaiters,
+                link,
+                executor,
+                ledger,
+                new DeliveryPlanner(generation, officeId, runtime::createId),
+                new DeliveryPacer(options, runtime.getNanos()),
+                new Auditor(
+                        runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));
+    }
+}

@@ -1,0 +1,49 @@
+package dev.slicerelay.delivery;
+
+/** Decides when an office's next delivery is due. All times are readings of the session's clock. Owned by the link's thread. */
+final class DeliveryPacer {
+    /** The interval between deliveries follows this multiple of the last one's duration, up to this multiple of its minimum. */
+    private static final int PACING_FACTOR = 3;
+
+    /** How often in one delivery interval the ledger is polled while its horizons change nothing for the office. */
+    private static final int EMPTY_POLLS_PER_INTERVAL = 4;
+
+    private final long deliveryIntervalNanos;
+    private final long positionIntervalNanos;
+    private long nextPollNanos;
+    private long lastDeliveryNanos;
+
+    DeliveryPacer(DeliveryOptions options, long nowNanos) {
+        deliveryIntervalNanos = options.deliveryInterval().toNanos();
+        positionIntervalNanos = options.positionInterval().toNanos();
+        nextPollNanos = nowNanos;
+        lastDeliveryNanos = nowNanos;
+    }
+
+    /** Returns the time until the ledger may be polled again, or 0 if it may be polled now. */
+    long getPollDelayNanos(long nowNanos) {
+        return Math.max(0, nextPollNanos - nowNanos);
+    }
+
+    /** Returns whether the office should commit a new position even though none of its rows changed. */
+    boolean isPositionDue(long nowNanos) {
+        return nowNanos - lastDeliveryNanos >= positionIntervalNanos;
+    }
+
+    /** Records a poll that found new horizons without a change for the office. */
+    void onEmptyPoll(long nowNanos) {
+        nextPollNanos = nowNanos + deliveryIntervalNanos / EMPTY_POLLS_PER_INTERVAL;
+    }
+
+    void onDeliveryBegun(long nowNanos) {
+        lastDeliveryNanos = nowNanos;
+    }
+
+    /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. */
+    void onDeliveryAcknowledged(long nowNanos) {
+        long durationNanos = nowNanos - lastDeliveryNanos;
+        nextPollNanos = lastDeliveryNanos
+                + Math.clamp(
+                        PACING_FACTOR * durationNanos, deliveryIntervalNanos, PACING_FACTOR * deliveryIntervalNanos);
+    }
+}

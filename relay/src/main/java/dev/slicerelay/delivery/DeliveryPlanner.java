@@ -1,0 +1,88 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.delivery.SessionStatus.Phase;
+import dev.slicerelay.ledger.Plan;
+import dev.slicerelay.ledger.RecentChanges;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Message;
+import java.util.function.LongSupplier;
+
+/** Turns one office's differences in the ledger into {@link Work}. It has no mutable state, so workers may call it. */
+final class DeliveryPlanner {
+    private final Generation generation;
+    private final String officeId;
+    private final LongSupplier idGenerator;
+
+    DeliveryPlanner(Generation generation, String officeId, LongSupplier idGenerator) {
+        this.generation = generation;
+        this.officeId = officeId;
+        this.idGenerator = idGenerator;
+    }
+
+    /** Returns whether the work of an earlier session applies to the office that sent {@code hello}. */
+    boolean canResume(Work work, Message.Hello hello) {
+        Position position = hello.report().position();
+        return switch (work) {
+            case Work.None _ -> false;
+            case Work.Sending(Transfer transfer, var _) ->
+                transfer.isResumableBy(hello)
+                        && transfer.getGeneration().equals(generation)
+                        && transfer.getFrom().equals(position);
+            case Work.Comparing(Reconciliation reconciliation) ->
+                hello.transferId() == reconciliation.getId()
+                        && reconciliation.getGeneration().equals(generation)
+                        && reconciliation.getFrom().equals(position);
+        };
+    }
+
+    Work createReconciliation(Position from) {
+        return new Work.Comparing(new Reconciliation(generation, officeId, from, idGenerator.getAsLong()));
+    }
+
+    /** Takes ownership of {@code plan}, which is too small to be worth resuming. */
+    Work createInlineTransfer(Position from, Plan plan) {
+        return createTransfer(from, Transfer.INLINE_ID, Phase.LIVE, plan);
+    }
+
+    /** Plans a live delivery, and closes {@code changes}. */
+    Work planRecentChanges(Position from, RecentChanges changes) {
+        try (changes) {
+            return createTransfer(
+                    from,
+                    idGenerator.getAsLong(),
+                    Phase.LIVE,
+                    generation.ledger().planRecentChanges(changes));
+        }
+    }
+
+    /** Plans the changes after {@code fromHorizon}, or a reconciliation if the ledger no longer has them. */
+    Work planCatchUp(Position from, long fromHorizon) {
+        Plan plan = generation.ledger().planCatchUp(officeId, fromHorizon, false);
+        return plan == null
+                ? createReconciliation(from)
+                : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);
+    }
+
+    /** Extends a stale transfer to the present, or replaces it with a reconciliation if the ledger no longer has the changes. */
+    Work appendCatchUp(Transfer transfer) {
+        if (transfer.appendCatchUp()) {
+            return new Work.Sending(transfer);
+        }
+        transfer.close();
+        return createReconciliation(transfer.getFrom());
+    }
+
+    /** Returns the reconciliation if it has another query. Otherwise closes it, and returns the transfer of the difference. */
+    Work processAnswer(Reconciliation reconciliation, byte[] answer) {
+        Plan plan = reconciliation.processAnswer(answer);
+        if (plan == null) {
+            return new Work.Comparing(reconciliation);
+        }
+        reconciliation.close();
+        return createTransfer(reconciliation.getFrom(), reconciliation.getId(), reconciliation.getPhase(), plan);
+    }
+
+    private Work createTransfer(Position from, long transferId, Phase phase, Plan plan) {
+        return new Work.Sending(new Transfer(generation, officeId, from, transferId, phase, plan));
+    }
+}

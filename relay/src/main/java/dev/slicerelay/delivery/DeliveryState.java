@@ -1,0 +1,67 @@
+package dev.slicerelay.delivery;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The state of a {@link DeliveryLoop}. Each state owns the unfinished work, so that work is never lost or shared. */
+sealed interface DeliveryState {
+    /** No delivery is in flight. */
+    record Idle() implements DeliveryState {}
+
+    /** A delivery is being planned or encoded, or the previous session is handing over its work. */
+    record Working(CompletableFuture<Work> result) implements DeliveryState {}
+
+    /** The office must answer an inventory query. */
+    record AwaitingAnswer(Reconciliation reconciliation, Inspection inspection) implements DeliveryState {}
+
+    /** A worker compares the office's answer with its slice. */
+    record ProcessingAnswer(CompletableFuture<Work> result, Inspection inspection) implements DeliveryState {}
+
+    /** The link's outbound buffer is full. */
+    record AwaitingWritable(Transfer transfer) implements DeliveryState {}
+
+    /** The commit is sent. The transfer stays resumable, because the link may lose its last chunks. */
+    record AwaitingAck(Transfer transfer) implements DeliveryState {}
+
+    /** The session has ended and has taken the unfinished work. */
+    record Stopped() implements DeliveryState {}
+
+    /** Lists the legal transitions. */
+    default boolean allowsTransitionTo(DeliveryState next) {
+        return next instanceof Stopped
+                || switch (this) {
+                    case Idle _ -> next instanceof Working;
+                    case Working _ ->
+                        next instanceof Idle
+                                || next instanceof Working
+                                || next instanceof AwaitingAnswer
+                                || next instanceof AwaitingWritable
+                                || next instanceof AwaitingAck;
+                    case AwaitingAnswer _ -> next instanceof ProcessingAnswer;
+                    case ProcessingAnswer _ -> next instanceof AwaitingAnswer || next instanceof Working;
+                    case AwaitingWritable _ -> next instanceof Working || next instanceof AwaitingWritable;
+                    case AwaitingAck _ -> next instanceof Idle;
+                    case Stopped _ -> false;
+                };
+    }
+
+    /** Returns whether only the office can cause the next transition. */
+    default boolean isAwaitingOffice() {
+        return switch (this) {
+            case AwaitingAnswer _, AwaitingWritable _, AwaitingAck _ -> true;
+            case Idle _, Working _, ProcessingAnswer _, Stopped _ -> false;
+        };
+    }
+
+    /** Returns the work that a later session could continue. */
+    default CompletableFuture<Work> getUnfinishedWork() {
+        return switch (this) {
+            case Idle _, Stopped _ -> Work.createNone();
+            case Working working -> working.result();
+            case ProcessingAnswer processing -> processing.result();
+            case AwaitingAnswer awaiting ->
+                CompletableFuture.completedFuture(new Work.Comparing(awaiting.reconciliation()));
+            case AwaitingWritable awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
+            case AwaitingAck awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
+        };
+    }
+}

@@ -1,0 +1,47 @@
+package dev.slicerelay.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DeliveryPacerTest {
+    private static final long INTERVAL_NANOS =
+            DeliveryOptions.DEFAULT.deliveryInterval().toNanos();
+    /** The clock overflows during each test, as {@link System#nanoTime} may. */
+    private static final long START_NANOS = Long.MAX_VALUE - 1;
+
+    private final DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, START_NANOS);
+
+    @Test
+    void firstPollIsDueImmediately() {
+        assertThat(pacer.getPollDelayNanos(START_NANOS)).isZero();
+    }
+
+    @Test
+    void intervalGrowsWithDeliveryDurationUpToLimit() {
+        assertThat(computeIntervalAfter(0)).isEqualTo(INTERVAL_NANOS);
+        assertThat(computeIntervalAfter(INTERVAL_NANOS / 2)).isEqualTo(3 * INTERVAL_NANOS / 2);
+        assertThat(computeIntervalAfter(2 * INTERVAL_NANOS)).isEqualTo(3 * INTERVAL_NANOS);
+    }
+
+    @Test
+    void emptyPollDelaysNextPollByLessThanDeliveryInterval() {
+        pacer.onEmptyPoll(START_NANOS);
+        assertThat(pacer.getPollDelayNanos(START_NANOS)).isStrictlyBetween(0L, INTERVAL_NANOS);
+    }
+
+    @Test
+    void positionIsDueAfterPositionIntervalWithoutDelivery() {
+        long dueNanos = START_NANOS + DeliveryOptions.DEFAULT.positionInterval().toNanos();
+        assertThat(pacer.isPositionDue(dueNanos - 1)).isFalse();
+        assertThat(pacer.isPositionDue(dueNanos)).isTrue();
+        pacer.onDeliveryBegun(dueNanos);
+        assertThat(pacer.isPositionDue(dueNanos)).isFalse();
+    }
+
+    private long computeIntervalAfter(long durationNanos) {
+        pacer.onDeliveryBegun(START_NANOS);
+        pacer.onDeliveryAcknowledged(START_NANOS + durationNanos);
+        return durationNanos + pacer.getPollDelayNanos(START_NANOS + durationNanos);
+    }
+}
