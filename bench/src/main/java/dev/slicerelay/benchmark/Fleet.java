@@ -1,6 +1,7 @@
 package dev.slicerelay.benchmark;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.OfficeControl;
 import dev.slicerelay.benchmark.deploy.OfficeHost;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -34,6 +36,9 @@ final class Fleet {
         OFFICES,
         LOAD
     }
+
+    /** Published by the role load, and acknowledged by each office machine. */
+    record OfficeStep(OfficeControl.Action action, List<Integer> offices) {}
 
     /** Published once the source is generated and initialized. */
     record PreparedSource(String scale, long postmasterPid, List<String> tokens, ObjectNode setup) {}
@@ -164,6 +169,14 @@ final class Fleet {
                 run.options(), product, monitor, run.options().getDataDirectory(), offices, source.tokens())) {
             LOG.info("Starting {} offices", offices.size());
             host.startOffices(offices, relayAddresses);
+            for (int stepIndex = 0;
+                    records.awaitEither(qualifyName("step-" + stepIndex), qualifyName("end"), qualifyName("failure"));
+                    stepIndex++) {
+                OfficeStep step = awaitRecords(records, "step-" + stepIndex, 1, OfficeStep.class)
+                        .getFirst();
+                host.applyAction(step.action(), step.offices(), relayAddresses);
+                records.addRecord(qualifyName("step-complete-" + stepIndex), index);
+            }
             RunEnd end = awaitRecords(records, "end", 1, RunEnd.class).getFirst();
             MachineReport report = host.finishRun(
                     run.dataset(), end, monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())));
@@ -183,7 +196,13 @@ final class Fleet {
                 "officeStartSeconds",
                 Figures.measureSeconds(
                         () -> product.waitForOffices(run.options().getRunningOffices())));
-        return run.runScenarios(product, null, setup, end -> {
+        AtomicInteger stepCount = new AtomicInteger();
+        OfficeControl officeControl = (action, offices) -> {
+            int stepIndex = stepCount.getAndIncrement();
+            records.addRecord(qualifyName("step-" + stepIndex), new OfficeStep(action, offices));
+            awaitRecords(records, "step-complete-" + stepIndex, officeMachineCount, Integer.class);
+        };
+        return run.runScenarios(product, officeControl, setup, end -> {
             records.addRecord(qualifyName("end"), end);
             LOG.info("Waiting for the machines to verify their offices and report");
             List<MachineReport> reports = new ArrayList<>(

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -53,15 +54,29 @@ record FleetRecords(Database database) {
     /** Waits for {@code count} records named {@code name}, and throws if one named {@code failureName} appears first. */
     <T> List<T> awaitRecords(String name, int count, Class<T> type, String failureName)
             throws SQLException, IOException {
-        Polling.waitUntil(count + " records named " + name + " exist", TIMEOUT, () -> {
+        waitUntil(count + " records named " + name + " exist", () -> countRecords(name) >= count, failureName);
+        return readRecords(name, type);
+    }
+
+    /** Waits for a record named {@code name} or {@code endName}, and returns whether the former exists. */
+    boolean awaitEither(String name, String endName, String failureName) throws SQLException, IOException {
+        waitUntil(
+                "a record named " + name + " or " + endName + " exists",
+                () -> countRecords(name) + countRecords(endName) > 0,
+                failureName);
+        return countRecords(name) > 0;
+    }
+
+    private void waitUntil(String description, BooleanSupplier condition, String failureName)
+            throws SQLException, IOException {
+        Polling.waitUntil(description, TIMEOUT, () -> {
             Polling.sleep(POLL_INTERVAL);
-            return countRecords(name) >= count || countRecords(failureName) > 0;
+            return condition.getAsBoolean() || countRecords(failureName) > 0;
         });
         List<String> failures = readRecords(failureName, String.class);
         if (!failures.isEmpty()) {
             throw new IllegalStateException("another machine failed: " + failures.getFirst());
         }
-        return readRecords(name, type);
     }
 
     private <T> List<T> readRecords(String name, Class<T> type) throws SQLException, IOException {

@@ -2,6 +2,7 @@ package dev.slicerelay.benchmark;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
+import dev.slicerelay.benchmark.deploy.OfficeControl;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
 import dev.slicerelay.benchmark.deploy.RunEnd;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,10 +63,9 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
         monitor.addRole("harness", () -> LongStream.of(ProcessHandle.current().pid()));
     }
 
-    ObjectNode runScenarios(
-            Product product, @Nullable LocalDeployment deployment, ObjectNode setup, ReportCollector collector)
+    ObjectNode runScenarios(Product product, OfficeControl officeControl, ObjectNode setup, ReportCollector collector)
             throws Exception {
-        try (Workload workload = new Workload(options, dataset, product, deployment)) {
+        try (Workload workload = new Workload(options, dataset, product, officeControl)) {
             Map<String, Scenario.Evaluation> evaluations = new LinkedHashMap<>();
             for (String name : scenarioNames) {
                 workload.drainDeliveries();

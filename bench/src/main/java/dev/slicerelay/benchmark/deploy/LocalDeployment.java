@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The relays and offices of a run on one machine. */
-public final class LocalDeployment implements AutoCloseable {
+public final class LocalDeployment implements OfficeControl, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalDeployment.class);
     private static final Duration SLOW_LINK_ONE_WAY_DELAY = Duration.ofMillis(20);
 
@@ -74,6 +74,11 @@ public final class LocalDeployment implements AutoCloseable {
             startOffices(offices, 0);
             product.waitForOffices(offices);
         }));
+    }
+
+    @Override
+    public void applyAction(OfficeControl.Action action, List<Integer> targetOffices) throws Exception {
+        officeHost.applyAction(action, targetOffices, getRelayAddresses());
     }
 
     /** Starts offices on loopback if {@code megabitsPerSecond} is 0, and otherwise each on its own slow link. */

@@ -102,16 +102,30 @@ public final class OfficeHost implements AutoCloseable {
                                 DeliveryLog.readFile(resolveFile(office, "deliveries.log"), offset.estimateMicros())));
     }
 
-    public void deleteDatabases(List<Integer> stoppedOffices) {
+    /** Applies {@code action} to those of {@code candidates} that are on this machine. */
+    public void applyAction(OfficeControl.Action action, List<Integer> candidates, List<String> relayAddresses)
+            throws Exception {
+        List<Integer> localOffices =
+                candidates.stream().filter(offices::contains).toList();
+        switch (action) {
+            case START -> startOffices(localOffices, relayAddresses);
+            case STOP -> stopOffices(localOffices);
+            case BACK_UP_DATABASE -> backUpDatabases(localOffices);
+            case RESTORE_DATABASE -> restoreDatabases(localOffices);
+            case DELETE_DATABASE -> deleteDatabases(localOffices);
+        }
+    }
+
+    private void deleteDatabases(List<Integer> stoppedOffices) {
         stoppedOffices.forEach(office -> FileTrees.deleteTree(resolveFile(office, "database")));
     }
 
-    public void backUpDatabases(List<Integer> stoppedOffices) {
+    private void backUpDatabases(List<Integer> stoppedOffices) {
         stoppedOffices.forEach(
                 office -> FileTrees.copyTree(resolveFile(office, "database"), resolveFile(office, "backup")));
     }
 
-    public void restoreDatabases(List<Integer> stoppedOffices) {
+    private void restoreDatabases(List<Integer> stoppedOffices) {
         stoppedOffices.forEach(
                 office -> FileTrees.copyTree(resolveFile(office, "backup"), resolveFile(office, "database")));
         CommandResult.run(List.of("sync")).requireSuccess();

@@ -1,8 +1,8 @@
 package dev.slicerelay.benchmark.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.slicerelay.benchmark.deploy.LocalDeployment;
-import dev.slicerelay.benchmark.deploy.OfficeHost;
+import dev.slicerelay.benchmark.deploy.OfficeControl;
+import dev.slicerelay.benchmark.deploy.OfficeControl.Action;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
@@ -10,9 +10,8 @@ import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.PriceList;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** Offices that start far behind or empty. Times include the start of the office process. */
 final class CatchUpScenarios {
@@ -20,7 +19,7 @@ final class CatchUpScenarios {
 
     /** Offices miss 30 million updates of 2 million of their prices, and one gained and one lost list. */
     static Scenario.Evaluation runDarkOffice(Workload workload) throws Exception {
-        OfficeHost host = workload.getDeployment().getOfficeHost();
+        OfficeControl control = workload.getOfficeControl();
         List<Integer> allOffices = workload.getOptions().getRunningOffices();
         List<Integer> darkOffices = allOffices.subList(0, workload.getOptions().getDarkOfficeCount());
         workload.verifyRandomOffices(darkOffices, 5);
@@ -28,25 +27,27 @@ final class CatchUpScenarios {
         List<PriceList> lostLists = workload.createLists(1, darkOffices);
         List<PriceList> otherLists = workload.createLists(1, List.of(allOffices.getLast()));
         workload.drainDeliveries();
-        host.stopOffices(darkOffices);
+        control.applyAction(Action.STOP, darkOffices);
         int recordCount = workload.scaleSize(30_000_000);
         workload.commitTransaction(Transaction.createListReassignment(lostLists, List.of(), darkOffices));
         double writeSeconds = Figures.measureSeconds(() -> workload.updatePrices(updatedLists, recordCount));
         workload.updatePrices(otherLists, workload.getOptions().getOtherRecordCount());
         workload.createLists(1, darkOffices);
-        host.backUpDatabases(darkOffices);
-        Map<String, Scenario.Evaluation> returns = new LinkedHashMap<>();
+        if (workload.getOptions().getLinkSpeeds().size() > 1) {
+            control.applyAction(Action.BACK_UP_DATABASE, darkOffices);
+        }
+        List<Scenario.Evaluation> returns = new ArrayList<>();
         for (double megabitsPerSecond : workload.getOptions().getLinkSpeeds()) {
-            host.stopOffices(darkOffices);
-            host.restoreDatabases(darkOffices);
+            if (!returns.isEmpty()) {
+                control.applyAction(Action.STOP, darkOffices);
+                control.applyAction(Action.RESTORE_DATABASE, darkOffices);
+            }
             try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
-                returns.put(
-                        megabitsPerSecond == 0 ? "loopback" : megabitsPerSecond + " Mbit/s",
-                        timeStart(workload, darkOffices, megabitsPerSecond));
+                returns.add(timeStart(workload, darkOffices, megabitsPerSecond));
             }
         }
-        host.stopOffices(darkOffices);
-        workload.getDeployment().startOffices(darkOffices, 0);
+        control.applyAction(Action.STOP, darkOffices);
+        control.applyAction(Action.START, darkOffices);
         return observations -> {
             ObjectNode figures = Figures.createObject()
                     .put("officeCount", darkOffices.size())
@@ -58,8 +59,8 @@ final class CatchUpScenarios {
                                     .mapToLong(PriceList::priceCount)
                                     .sum())
                     .put("writeSeconds", writeSeconds);
-            for (Map.Entry<String, Scenario.Evaluation> link : returns.entrySet()) {
-                figures.set(link.getKey(), link.getValue().computeFigures(observations));
+            for (Scenario.Evaluation evaluation : returns) {
+                figures.withArrayProperty("returns").add(evaluation.computeFigures(observations));
             }
             return figures;
         };
@@ -67,26 +68,29 @@ final class CatchUpScenarios {
 
     /** An office with more than 12 million rows in its slice starts with no database. */
     static Scenario.Evaluation runSnapshot(Workload workload) throws Exception {
-        OfficeHost host = workload.getDeployment().getOfficeHost();
+        OfficeControl control = workload.getOfficeControl();
         List<Integer> offices = List.of(2);
         workload.verifyRandomOffices(offices, 1);
-        host.stopOffices(offices);
-        host.deleteDatabases(offices);
+        control.applyAction(Action.STOP, offices);
+        control.applyAction(Action.DELETE_DATABASE, offices);
         workload.createLists(workload.scaleSize(12_000_000), offices);
         return timeStart(workload, offices, 0);
     }
 
     private static Scenario.Evaluation timeStart(Workload workload, List<Integer> offices, double megabitsPerSecond)
             throws Exception {
-        LocalDeployment deployment = workload.getDeployment();
+
         Commit lastMissed = workload.commitTransaction(Transaction.createBroadcast());
-        deployment
-                .getProduct()
+        workload.getProduct()
                 .waitForOffices(workload.getOptions().getRunningOffices().stream()
                         .filter(office -> !offices.contains(office))
                         .toList());
         long startMicros = Transaction.readClockMicros();
-        deployment.startOffices(offices, megabitsPerSecond);
+        if (megabitsPerSecond == 0) {
+            workload.getOfficeControl().applyAction(Action.START, offices);
+        } else {
+            workload.getDeployment().startOffices(offices, megabitsPerSecond);
+        }
         workload.drainDeliveries();
         return observations -> {
             Interval interval = new Interval(
@@ -97,6 +101,7 @@ final class CatchUpScenarios {
                     .filter(entry -> entry.commitMicros() > startMicros && entry.commitMicros() <= interval.endMicros())
                     .toList();
             ObjectNode figures = Figures.createObject()
+                    .put("linkMegabitsPerSecond", megabitsPerSecond)
                     .put("seconds", interval.toSeconds())
                     .put(
                             "rowsPerSecond",

@@ -1,6 +1,7 @@
 package dev.slicerelay.benchmark.scenario;
 
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
+import dev.slicerelay.benchmark.deploy.OfficeControl;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
 import dev.slicerelay.benchmark.measure.HorizonLog;
@@ -27,7 +28,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** The operations that scenarios perform on the source. It records every transaction for the lag computation. */
 public final class Workload implements AutoCloseable {
@@ -42,19 +42,20 @@ public final class Workload implements AutoCloseable {
     private final Options options;
     private final Dataset dataset;
     private final Product product;
-    private final @Nullable LocalDeployment deployment;
+
+    private final OfficeControl officeControl;
     private final TransactionMix mix;
     private final HorizonLog horizons;
     private final Recording recording;
     private final PeriodicTask horizonReader;
     private final Set<Integer> officesToVerify = new TreeSet<>();
 
-    /** {@code deployment} is null if the nodes run on other machines. */
-    public Workload(Options options, Dataset dataset, Product product, @Nullable LocalDeployment deployment) {
+    /** {@code officeControl} is a {@link LocalDeployment} if all nodes run on this machine. */
+    public Workload(Options options, Dataset dataset, Product product, OfficeControl officeControl) {
         this.options = options;
         this.dataset = dataset;
         this.product = product;
-        this.deployment = deployment;
+        this.officeControl = officeControl;
         mix = new TransactionMix(dataset, product.getSource());
         horizons = new HorizonLog(product.getSource());
         recording = new Recording(dataset, horizons::findHorizon);
@@ -113,9 +114,17 @@ public final class Workload implements AutoCloseable {
         return product.getSource();
     }
 
+    Product getProduct() {
+        return product;
+    }
+
+    OfficeControl getOfficeControl() {
+        return officeControl;
+    }
+
     LocalDeployment getDeployment() {
-        if (deployment == null) {
-            throw new IllegalArgumentException("this scenario starts and stops nodes, so it runs only on one machine");
+        if (!(officeControl instanceof LocalDeployment deployment)) {
+            throw new IllegalArgumentException("relay scenarios and --links other than 0 run only on one machine");
         }
         return deployment;
     }
