@@ -46,6 +46,9 @@ public final class Benchmark implements Callable<Integer> {
             description = "Any of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     private List<String> scenarioNames;
 
+    @Option(names = "--generate-only", description = "Generates the source in --source-dir, and exits.")
+    private boolean generatesOnly;
+
     @ArgGroup(exclusive = false, heading = "On several machines:%n")
     private @Nullable Fleet fleet;
 
@@ -60,6 +63,10 @@ public final class Benchmark implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Run run = createRun();
+        if (generatesOnly) {
+            run.generateSource();
+            return 0;
+        }
         Optional<ObjectNode> result = fleet == null ? Optional.of(run.runOnOneMachine()) : fleet.runRole(run);
         if (result.isPresent()) {
             printResult(result.orElseThrow());
@@ -72,10 +79,25 @@ public final class Benchmark implements Callable<Integer> {
             throw new CommandLine.ParameterException(spec.commandLine(), "the profile fleet requires --role");
         }
         try {
-            scenarioNames.forEach(Scenarios::findScenario);
+            validateOptions();
             return new Run(options, new Dataset(options.createScale()), scenarioNames);
         } catch (IllegalArgumentException e) {
             throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private void validateOptions() {
+        scenarioNames.forEach(Scenarios::findScenario);
+        options.getStorage().validateOptions();
+        if (generatesOnly && options.getStorage().getSourceDirectory().isEmpty()) {
+            throw new IllegalArgumentException("--generate-only requires --source-dir");
+        }
+        int loadedCount = options.getLoadedOffices().size();
+        int processCount = options.getProcessOffices().size();
+        if (loadedCount < options.getRunningOffices().size() && (fleet != null || loadedCount <= processCount)) {
+            throw new IllegalArgumentException("--loaded-offices " + loadedCount
+                    + " requires a run on one machine, and must exceed --process-offices "
+                    + processCount);
         }
     }
 

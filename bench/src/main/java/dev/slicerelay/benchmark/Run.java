@@ -39,22 +39,32 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
     /** Runs the source, the relays and the offices on this machine, and deletes their data afterwards. */
     ObjectNode runOnOneMachine() throws Exception {
         try (TemporaryDirectory directory = TemporaryDirectory.create(options.getDataDirectory(), "benchmark");
+                TemporaryDirectory officeDirectory = TemporaryDirectory.create(
+                        options.getStorage().getOfficeDirectory().orElse(directory.path()), "offices");
                 SourceHost source = new SourceHost(options, Map.of());
                 Product product = new Product(options, source.getDatabase());
                 UsageMonitor monitor = new UsageMonitor()) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 product.close();
+                officeDirectory.close();
                 directory.close();
             }));
             ObjectNode setup = source.prepareSource(dataset, product);
             monitorSourceMachine(monitor, source.getServer().getPid());
-            try (LocalDeployment deployment =
-                    new LocalDeployment(options, dataset, product, source, monitor, directory.path())) {
+            try (LocalDeployment deployment = new LocalDeployment(
+                    options, dataset, product, source, monitor, directory.path(), officeDirectory.path())) {
                 setup.setAll(deployment.startNodes());
                 ReportCollector collector = end ->
                         List.of(deployment.getOfficeHost().finishRun(dataset, end, monitor, ClockOffset.SAME_MACHINE));
                 return runScenarios(product, deployment, setup, collector);
             }
+        }
+    }
+
+    /** Generates the source in {@code --source-dir} for later runs. */
+    void generateSource() throws Exception {
+        try (SourceHost source = new SourceHost(options, Map.of())) {
+            source.generateRows(dataset);
         }
     }
 
@@ -104,6 +114,7 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
                         "checksumOnlyOfficeCount",
                         options.getRunningOffices().size()
                                 - options.getProcessOffices().size())
+                .put("loadedOfficeCount", options.getLoadedOffices().size())
                 .put("offeredChangesPerSecond", options.getChangeRate())
                 .putPOJO(
                         "machines",

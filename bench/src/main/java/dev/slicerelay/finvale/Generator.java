@@ -28,6 +28,7 @@ import org.postgresql.PGConnection;
 
 /** Creates and fills the Finvale tables by parallel COPY, and adds keys and indexes afterwards. */
 public final class Generator {
+
     private static final int BATCH_ROW_COUNT = 100_000;
 
     private final Dataset dataset;
@@ -44,15 +45,20 @@ public final class Generator {
     }
 
     public static void generateDatabase(Dataset dataset, Database database) throws Exception {
+        generateDatabase(dataset, database, Tablespaces.DEFAULT);
+    }
+
+    public static void generateDatabase(Dataset dataset, Database database, Tablespaces tablespaces) throws Exception {
         Generator generator = new Generator(dataset, database, dataset.getLists());
-        generator.executeSerially(table -> Stream.of(table.formatCreateStatement()));
+        generator.executeSerially(
+                table -> Stream.of(table.formatCreateStatement() + " TABLESPACE " + tablespaces.tables()));
         List<Batch> batches = TableDefinition.ALL.stream()
                 .flatMap(generator::splitTable)
                 .collect(Collectors.toCollection(ArrayList::new));
         // Concurrent COPYs into one table contend for its extension lock.
         Collections.shuffle(batches, dataset.getScale().createRandom("batches", 0));
         Parallel.forEach(batches, Parallel.CORE_COUNT, generator::copyBatch);
-        generator.addKeys();
+        generator.addKeys(tablespaces.indexes());
         database.execute("CREATE SEQUENCE assignment_id START " + (dataset.getRowCount("office_price_list") + 1));
         database.execute("CHECKPOINT");
     }
@@ -79,9 +85,9 @@ public final class Generator {
         return lists;
     }
 
-    private void addKeys() throws Exception {
+    private void addKeys(String indexTablespace) throws Exception {
         executeInParallel(table -> Stream.of("VACUUM (ANALYZE) " + table.name()));
-        executeInParallel(TableDefinition::formatIndexStatements);
+        executeInParallel(table -> table.formatIndexStatements().map(sql -> sql + " TABLESPACE " + indexTablespace));
         executeSerially(table -> Stream.of(table.formatPrimaryKeyStatement()));
         executeSerially(table -> table.getReferences().stream()
                 .map(column -> "ALTER TABLE " + table.name() + " ADD FOREIGN KEY (" + column.getName() + ") REFERENCES "

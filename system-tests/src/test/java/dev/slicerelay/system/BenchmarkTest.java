@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.benchmark.Benchmark;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.TemporaryDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +38,42 @@ class BenchmarkTest {
         assertThat(lastMove.at("/gainers/rowWriteCount").asLong()).isGreaterThan(8 * 3000);
         assertThat(lastMove.at("/losers/rowWriteCount").asLong()).isGreaterThan(2 * 3000);
         assertThat(lastMove.at("/floors/reindexing/rowWriteCount").asLong()).isGreaterThan(10 * 3000);
+    }
+
+    @Test
+    void keptSourceIsReusedAndOfficesWithoutFirstLoadReceiveEveryChange() throws IOException {
+        // Under root, PostgreSQL's user cannot enter a subdirectory of a temporary directory.
+        try (TemporaryDirectory source = TemporaryDirectory.create("source");
+                TemporaryDirectory tables = TemporaryDirectory.create("tables")) {
+            for (String scenarios : List.of("reassignment", "reassignment,relay-restart")) {
+                int exitStatus = Benchmark.createCommandLine()
+                        .setOut(new PrintWriter(new StringWriter()))
+                        .execute(
+                                "smoke",
+                                "--relays=1",
+                                "--moves=1",
+                                "--no-floor",
+                                "--process-offices=1",
+                                "--loaded-offices=4",
+                                "--scenarios=" + scenarios,
+                                "--source-dir=" + source.path(),
+                                "--table-dir=" + tables.path(),
+                                "--output-dir=" + outputDirectory);
+                assertThat(exitStatus).isZero();
+            }
+            assertThat(FileTrees.countBytes(tables.path())).isGreaterThan(10_000_000);
+        }
+
+        JsonNode result = new ObjectMapper()
+                .readTree(outputDirectory.resolve("result.json").toFile());
+        assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(4);
+        assertThat(result.findValues("undeliveredCount")).allMatch(count -> count.asLong() == 0);
+        assertThat(result.at("/scenarios/reassignment/moves/0/gainers/rowWriteCount")
+                        .asLong())
+                .isGreaterThan(8 * 3000);
+        assertThat(result.at("/scenarios/relay-restart/relayAfterRestart/rowCount")
+                        .asLong())
+                .isGreaterThan(150_000);
     }
 
     @Test

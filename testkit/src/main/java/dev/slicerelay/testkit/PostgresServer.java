@@ -91,9 +91,7 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     private void initializeDataDirectory() throws IOException {
-        if (IS_ROOT) {
-            Files.setAttribute(directory, "unix:uid", NOBODY_ID);
-        }
+        assignToServerUser(directory);
         CommandResult.run(buildCommand(
                         "initdb", List.of("-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")))
                 .requireSuccess();
@@ -101,6 +99,12 @@ public final class PostgresServer implements AutoCloseable {
                 getDataDirectory().resolve("pg_hba.conf"), "host all all samenet trust\n", StandardOpenOption.APPEND);
         if (!isTemporary) {
             CommandResult.run(buildCommand("initdb", List.of("--sync-only"))).requireSuccess();
+        }
+    }
+
+    private static void assignToServerUser(Path path) throws IOException {
+        if (IS_ROOT) {
+            Files.setAttribute(path, "unix:uid", NOBODY_ID);
         }
     }
 
@@ -150,6 +154,19 @@ public final class PostgresServer implements AutoCloseable {
     public Database createDatabase(String name) {
         getDatabase("postgres").execute("CREATE DATABASE \"" + name + "\"");
         return getDatabase(name);
+    }
+
+    /** Creates the tablespace {@code name} and returns that name. {@link #close} does not delete {@code location}. */
+    public String createTablespace(String name, Path location) {
+        try {
+            assignToServerUser(FileTrees.createDirectory(location));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        getDatabase("postgres")
+                .execute("CREATE TABLESPACE " + Queries.quoteIdentifier(name) + " LOCATION '"
+                        + location.toAbsolutePath().toString().replace("'", "''") + "'");
+        return name;
     }
 
     /** Ends every server process with no checkpoint, so that {@link #restart} runs crash recovery. */

@@ -7,10 +7,11 @@ import java.util.List;
 
 /** A checksum-only office in the harness's JVM. It runs the real protocol, TLS and decoding, and stores no rows. */
 final class ChecksumClient implements AutoCloseable {
-    private final ChecksumDatabase database = new ChecksumDatabase();
+    private final ChecksumDatabase database;
     private final Office office;
 
-    ChecksumClient(List<String> relayAddresses, Path tokenFile, Path deliveryLog) {
+    ChecksumClient(ChecksumDatabase database, List<String> relayAddresses, Path tokenFile, Path deliveryLog) {
+        this.database = database;
         office = Office.builder()
                 .relays(String.join(",", relayAddresses))
                 .tokenFile(tokenFile)
@@ -18,6 +19,10 @@ final class ChecksumClient implements AutoCloseable {
                 .spoolDirectory(tokenFile.getParent())
                 .deliveryLog(deliveryLog)
                 .start();
+    }
+
+    ChecksumDatabase getDatabase() {
+        return database;
     }
 
     /** Compares each table's key checksum with the source's. The client must be closed. */

@@ -26,9 +26,21 @@ final class ChecksumDatabase implements OfficeDatabase {
     static final String KEY_HASH_SQL = "(id + " + OFFSET + ") * (id + " + OFFSET + ") % " + MODULUS;
 
     private Map<String, Long> checksums = Map.of();
-    private Position position = Position.NONE;
-    private @Nullable Schema schema;
-    private long rowCount;
+    private volatile Position position = Position.NONE;
+    private volatile @Nullable Schema schema;
+    private volatile long rowCount;
+
+    /**
+     * Returns a database that reports this one's position, schema and row count, and whose checksums cover only later
+     * deliveries. A relay stores nothing per office, so it serves that database like one that had a first load.
+     */
+    ChecksumDatabase copyPosition() {
+        ChecksumDatabase copy = new ChecksumDatabase();
+        copy.position = position;
+        copy.schema = schema;
+        copy.rowCount = rowCount;
+        return copy;
+    }
 
     long getChecksum(String table) {
         return checksums.getOrDefault(table, 0L);

@@ -26,6 +26,7 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
     private final SourceHost sourceHost;
     private final List<Integer> offices;
     private final List<Integer> processOffices;
+    private final List<Integer> loadedOffices;
     private final List<RelayHost> relays;
     private final OfficeHost officeHost;
     private final List<TcpProxy> proxies = new ArrayList<>();
@@ -37,17 +38,22 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
             Product product,
             SourceHost sourceHost,
             UsageMonitor monitor,
-            Path directory) {
+            Path relayDirectory,
+            Path officeDirectory) {
         this.product = product;
         this.sourceHost = sourceHost;
         offices = options.getRunningOffices();
         processOffices = options.getProcessOffices();
+        loadedOffices = options.getLoadedOffices();
         relays = IntStream.rangeClosed(1, options.getRelayCount())
                 .mapToObj(number -> new RelayHost(
-                        product, monitor, "127.0.0.1:" + Ports.allocatePort(), directory.resolve("relay-" + number)))
+                        product,
+                        monitor,
+                        "127.0.0.1:" + Ports.allocatePort(),
+                        relayDirectory.resolve("relay-" + number)))
                 .toList();
         officeHost = new OfficeHost(
-                options, product, monitor, directory, offices, sourceHost.createTokens(dataset, product));
+                options, product, monitor, officeDirectory, offices, sourceHost.createTokens(dataset, product));
     }
 
     public Product getProduct() {
@@ -69,11 +75,14 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
                 .put(
                         "relayBuildSeconds",
                         Figures.measureSeconds(() -> Parallel.forEach(relays, relays.size(), RelayHost::startRelay)));
-        LOG.info("Loading {} offices", offices.size());
-        return times.put("firstLoadSeconds", Figures.measureSeconds(() -> {
-            startOffices(offices, 0);
-            product.waitForOffices(offices);
+        times.set("relayAfterBuild", relays.getFirst().describeSize());
+        LOG.info("Loading {} offices after {}", loadedOffices.size(), times);
+        times.put("firstLoadSeconds", Figures.measureSeconds(() -> {
+            startOffices(loadedOffices, 0);
+            product.waitForOffices(loadedOffices);
         }));
+        startOffices(offices.subList(loadedOffices.size(), offices.size()), 0);
+        return times;
     }
 
     @Override

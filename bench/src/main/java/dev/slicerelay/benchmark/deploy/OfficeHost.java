@@ -1,5 +1,7 @@
 package dev.slicerelay.benchmark.deploy;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.benchmark.floor.OfficeFloor;
 import dev.slicerelay.benchmark.measure.ClockOffset;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
@@ -62,7 +64,9 @@ public final class OfficeHost implements AutoCloseable {
             Path tokenFile = resolveFile(office, "office.token");
             Path deliveryLog = resolveFile(office, "deliveries.log");
             if (!processOffices.contains(office)) {
-                checksumClients.put(office, new ChecksumClient(relayAddresses, tokenFile, deliveryLog));
+                checksumClients.put(
+                        office,
+                        new ChecksumClient(createChecksumDatabase(office), relayAddresses, tokenFile, deliveryLog));
             } else {
                 OfficeProcess process = new OfficeProcess(
                         product.getLauncher(),
@@ -75,6 +79,16 @@ public final class OfficeHost implements AutoCloseable {
                 processes.put(office, product.startNode(process));
             }
         });
+    }
+
+    /** The offices with a first load must be current before one without it starts. */
+    private ChecksumDatabase createChecksumDatabase(int office) {
+        int lastLoadedOffice = options.getLoadedOffices().getLast();
+        return office <= lastLoadedOffice
+                ? new ChecksumDatabase()
+                : requireNonNull(checksumClients.get(lastLoadedOffice))
+                        .getDatabase()
+                        .copyPosition();
     }
 
     public void stopOffices(List<Integer> stoppedOffices) throws Exception {

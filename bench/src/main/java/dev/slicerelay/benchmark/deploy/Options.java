@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,6 +45,9 @@ public final class Options {
             description = "Receives result.json, plots and logs. Default: ${DEFAULT-VALUE}.")
     private Path outputDirectory;
 
+    @Mixin
+    private StorageOptions storage = new StorageOptions();
+
     @Option(names = "--seed", paramLabel = "N", description = "The seed of the generator.")
     private @Nullable Long seed;
 
@@ -65,6 +69,13 @@ public final class Options {
             defaultValue = "1",
             description = "Runs only every Nth office, which is one of N office machines. Default: ${DEFAULT-VALUE}.")
     private int officeStride;
+
+    @Option(
+            names = "--loaded-offices",
+            paramLabel = "N",
+            description = "Offices that get a first load. The other checksum-only clients start at the current"
+                    + " position, and are not verified. Default: all.")
+    private int loadedOfficeCount = Integer.MAX_VALUE;
 
     @Option(
             names = "--relays",
@@ -159,6 +170,10 @@ public final class Options {
         return outputDirectory.toAbsolutePath();
     }
 
+    public StorageOptions getStorage() {
+        return storage;
+    }
+
     public Scale createScale() {
         return new Scale(
                 requireNonNullElse(seed, profile.scale.seed()),
@@ -191,6 +206,11 @@ public final class Options {
         return getRunningOffices().stream()
                 .limit(requireNonNullElse(processOfficeCount, profile.processOfficeCount))
                 .toList();
+    }
+
+    /** Returns the running offices that get a first load. */
+    public List<Integer> getLoadedOffices() {
+        return getRunningOffices().stream().limit(loadedOfficeCount).toList();
     }
 
     public int getRelayCount() {

@@ -3,6 +3,8 @@ package dev.slicerelay.benchmark.deploy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One relay process with default settings, and its readiness endpoint. */
 public final class RelayHost {
+    private static final int MIB = 1 << 20;
+
     private final Product product;
     private final String address;
     private final Path dataDirectory;
@@ -61,10 +65,24 @@ public final class RelayHost {
 
     /** Returns the number of offices connected to this relay. */
     public int countOffices() {
+        return (int) readMetric("relay_sessions");
+    }
+
+    /** Returns the relay's row count, memory and disk space. The resident size includes mapped row images. */
+    public ObjectNode describeSize() {
+        return Figures.createObject()
+                .put("rowCount", readMetric("relay_rows"))
+                .put("storeMib", readMetric("relay_store_bytes") / MIB)
+                .put("heapMib", readMetric("relay_heap_bytes") / MIB)
+                .put("dataDirectoryMib", FileTrees.countBytes(dataDirectory) / MIB)
+                .setAll(UsageMonitor.describeMemory(getProcess().getPid()));
+    }
+
+    private long readMetric(String name) {
         return readMetrics()
                 .lines()
-                .filter(line -> line.matches("slicerelay_relay_sessions[ {].*"))
-                .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .filter(line -> line.matches("slicerelay_" + name + "[ {].*"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
     }
 

@@ -5,11 +5,18 @@ import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Generator;
+import dev.slicerelay.finvale.Move;
+import dev.slicerelay.finvale.Parallel;
+import dev.slicerelay.finvale.Tablespaces;
+import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.PostgresServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +32,7 @@ public final class SourceHost implements AutoCloseable {
     private static final int BYTES_PER_ROW = 200;
     private static final int MIB = 1 << 20;
 
+    private final StorageOptions storage;
     private final PostgresServer server;
     private final Database database;
 
@@ -38,8 +46,11 @@ public final class SourceHost implements AutoCloseable {
         settings.put("max_wal_size", "6GB");
         settings.put("checkpoint_timeout", "30min");
         settings.putAll(options.getPostgresSettings());
-        server = PostgresServer.start(options.getDataDirectory(), settings);
-        database = server.createDatabase(DATABASE_NAME);
+        storage = options.getStorage();
+        server = storage.getSourceDirectory()
+                .map(directory -> PostgresServer.open(directory, settings))
+                .orElseGet(() -> PostgresServer.start(options.getDataDirectory(), settings));
+        database = server.getDatabase(DATABASE_NAME);
     }
 
     public PostgresServer getServer() {
@@ -50,19 +61,58 @@ public final class SourceHost implements AutoCloseable {
         return database;
     }
 
-    /** Generates the rows with durability off, and restarts the server with its default durability. */
+    /** Generates the rows, unless an earlier run left them in {@code --source-dir}. */
     public void generateRows(Dataset dataset) throws Exception {
+        Path scaleFile = server.getLogFile().resolveSibling("scale.txt");
+        String scale = dataset.getScale().toString();
+        if (!Files.exists(scaleFile)) {
+            createDatabase(dataset);
+            FileTrees.writeText(scaleFile, scale);
+        } else if (FileTrees.readText(scaleFile).equals(scale)) {
+            resetDatabase(dataset);
+        } else {
+            throw new IllegalArgumentException(
+                    "--source-dir holds " + FileTrees.readText(scaleFile) + ", but this run needs " + scale);
+        }
+    }
+
+    /** Removes the capture that an earlier run installed, possibly with another version, and undoes its move. */
+    private void resetDatabase(Dataset dataset) throws SQLException {
+        LOG.info("Reusing {} generated rows", dataset.getTotalRowCount());
+        database.execute("DROP SCHEMA IF EXISTS slicerelay CASCADE");
+        try (Connection connection = database.connect()) {
+            for (Move move : dataset.getMoves()) {
+                if (move.isAppliedIn(database)) {
+                    Transaction.createMove(move.createInverse()).executeOn(connection);
+                }
+            }
+        }
+    }
+
+    /** Generates the rows with durability off, and restarts the server with its default durability. */
+    private void createDatabase(Dataset dataset) throws Exception {
         LOG.info("Generating {} rows", dataset.getTotalRowCount());
+        server.createDatabase(DATABASE_NAME);
+        Tablespaces tablespaces = new Tablespaces(
+                storage.getTableDirectory()
+                        .map(directory -> server.createTablespace("finvale_tables", directory))
+                        .orElse(Tablespaces.DEFAULT.tables()),
+                storage.getIndexDirectory()
+                        .map(directory -> server.createTablespace("finvale_indexes", directory))
+                        .orElse(Tablespaces.DEFAULT.indexes()));
         for (String setting : List.of(
                 "fsync = off",
                 "full_page_writes = off",
                 "wal_level = minimal",
                 "max_wal_senders = 0",
+                "max_worker_processes = " + Parallel.CORE_COUNT,
+                "max_parallel_workers = " + Parallel.CORE_COUNT,
+                "max_parallel_maintenance_workers = 6",
                 "autovacuum = off")) {
             database.execute("ALTER SYSTEM SET " + setting);
         }
         server.restart();
-        Generator.generateDatabase(dataset, database);
+        Generator.generateDatabase(dataset, database, tablespaces);
         database.execute("ALTER SYSTEM RESET ALL");
         server.restart();
         CommandResult.run(List.of("sync")).requireSuccess();
@@ -84,6 +134,7 @@ public final class SourceHost implements AutoCloseable {
     /** Returns the token of each office, in office order. */
     public List<String> createTokens(Dataset dataset, Product product) {
         Path directory = server.getLogFile().resolveSibling("tokens");
+        FileTrees.deleteTree(directory);
         product.runCommand("token", "create", "--all", "--output-dir", directory.toString())
                 .requireSuccess();
         return dataset.getOffices().stream()

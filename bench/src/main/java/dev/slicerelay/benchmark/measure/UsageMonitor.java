@@ -1,6 +1,8 @@
 package dev.slicerelay.benchmark.measure;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.finvale.Transaction;
+import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +67,18 @@ public final class UsageMonitor implements AutoCloseable {
                         sample.anonymousKib(),
                         sample.peakResidentKib()))
                 .toList();
+    }
+
+    /** Returns the current memory of a process, or an empty object where {@code /proc} does not have it. */
+    public static ObjectNode describeMemory(long pid) {
+        Path statusFile = Path.of("/proc", Long.toString(pid), "status");
+        if (!Files.exists(statusFile)) {
+            return Figures.createObject();
+        }
+        String status = FileTrees.readText(statusFile);
+        return Figures.createObject()
+                .put("anonymousMib", parseField(status, "RssAnon") / 1024)
+                .put("residentMib", parseField(status, "VmRSS") / 1024);
     }
 
     private void takeSamples() {

@@ -50,8 +50,8 @@ record TrialRunner(Options options, Dataset dataset, Candidate candidate, int in
                 directory.close();
             }));
             source.prepareSource(dataset, product);
-            try (LocalDeployment deployment =
-                    new LocalDeployment(options, dataset, product, source, monitor, directory.path())) {
+            try (LocalDeployment deployment = new LocalDeployment(
+                    options, dataset, product, source, monitor, directory.path(), directory.path())) {
                 if (candidate == Candidate.SLICERELAY_POSTGRESQL) {
                     deployment.getOfficeHost().createPostgresDatabases(officeServer);
                 }

@@ -10,7 +10,6 @@ import dev.slicerelay.finvale.PriceList;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import dev.slicerelay.testkit.Database;
-import dev.slicerelay.testkit.FileTrees;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -26,9 +25,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What replication costs the source, a relay and the network. */
 final class CostScenarios {
+    private static final Logger LOG = LoggerFactory.getLogger(CostScenarios.class);
     private static final int WRITER_COUNT = 192;
     private static final int REPETITION_COUNT = 3;
 
@@ -158,15 +160,20 @@ final class CostScenarios {
         };
     }
 
-    /** Times one relay from process start to readiness: after a shutdown and after a kill. */
+    /** Times one relay from process start to readiness: after a kill at peak load, which continues, and after a shutdown. */
     static Scenario.Evaluation runRelayRestart(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
         ObjectNode figures = Figures.createObject();
-        relay.getProcess().stop();
+        figures.set("relayBeforeRestart", relay.describeSize());
+        try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            relay.getProcess().kill();
+            figures.put("afterKillSeconds", Figures.measureSeconds(relay::startRelay));
+        }
+        workload.drainDeliveries();
+        figures.put("shutdownSeconds", Figures.measureSeconds(relay.getProcess()::stop));
         figures.put("afterShutdownSeconds", Figures.measureSeconds(relay::startRelay));
-        relay.getProcess().kill();
-        figures.put("afterKillSeconds", Figures.measureSeconds(relay::startRelay));
-        figures.put("dataDirectoryByteCount", FileTrees.countBytes(relay.getDataDirectory()));
+        figures.set("relayAfterRestart", relay.describeSize());
+        LOG.info("Restarted the relay: {}", figures);
         return _ -> figures;
     }
 }

@@ -76,18 +76,18 @@ public final class Workload implements AutoCloseable {
     /** Returns the move that is applied in the source, if any. Scenarios leave at most one applied. */
     private Optional<Move> findAppliedMove() {
         return dataset.getMoves().stream()
-                .filter(move -> getSource()
-                                .queryLong("SELECT count(*) FROM office_price_list WHERE price_list_id = "
-                                        + move.list().id() + " AND office_id = "
-                                        + move.gainers().getFirst())
-                        > 0)
+                .filter(move -> move.isAppliedIn(getSource()))
                 .findFirst();
     }
 
     /** Returns a random sample of the offices, some gainers and losers, and the offices that a scenario singled out. */
     public Set<Integer> chooseOfficesToVerify() {
-        verifyRandomOffices(options.getProcessOffices(), options.getVerifiedOfficeCount());
-        verifyRandomOffices(options.getRunningOffices(), 5);
+        List<Integer> offices = options.getRunningOffices();
+        int processCount = options.getProcessOffices().size();
+        verifyRandomOffices(offices.subList(0, processCount), options.getVerifiedOfficeCount());
+        verifyRandomOffices(
+                offices.subList(processCount, offices.size()),
+                Math.max(5, options.getVerifiedOfficeCount() - processCount));
         findAppliedMove().ifPresent(move -> {
             verifyRandomOffices(move.gainers(), 3);
             verifyRandomOffices(move.losers(), 3);
@@ -97,7 +97,7 @@ public final class Workload implements AutoCloseable {
 
     void verifyRandomOffices(List<Integer> candidates, int count) {
         List<Integer> shuffled = new ArrayList<>(candidates);
-        shuffled.retainAll(options.getRunningOffices());
+        shuffled.retainAll(options.getLoadedOffices());
         Collections.shuffle(shuffled);
         shuffled.stream().limit(count).forEach(officesToVerify::add);
     }
