@@ -6,49 +6,56 @@ import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.WorkerPool;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the indexes, edges and office sets of a load in whole-table passes. Indexing and linking run in parallel. */
+/** Builds the indexes, edges and office sets of a load in parallel passes over whole tables. */
 final class BulkClosure {
     private static final int ROWS_PER_TASK = 1 << 16;
+    private static final int VALUES_PER_TASK = 1 << 10;
 
     /** Marks a reference to a value without an id. The parallel pass cannot create one. */
     private static final int MISSING_VALUE = -2;
 
     private final List<TableGraph> tables;
-    private final boolean isParallel;
+    private final WorkerPool workers;
+    private final Set<Edge> edgesWithMissingValues = ConcurrentHashMap.newKeySet();
 
-    BulkClosure(List<TableGraph> tables) {
+    BulkClosure(List<TableGraph> tables, WorkerPool workers) {
         this.tables = tables;
-        isParallel = tables.stream().mapToLong(TableGraph::getRowLimit).sum() > ROWS_PER_TASK;
+        this.workers = workers;
     }
 
     void buildGraph(List<Stage> stages) {
-        runTasks(tables, BulkClosure::indexRows);
+        List<TableGraph> largestFirst = tables.stream()
+                .sorted(Comparator.comparingInt(TableGraph::getRowLimit).reversed())
+                .toList();
+        runTasks(largestFirst, BulkClosure::indexRows);
         List<Runnable> tasks = new ArrayList<>();
         for (TableGraph table : tables) {
             int rowLimit = table.getRowLimit();
-            table.edges.forEach(edge -> edge.reserveRows(rowLimit));
-            table.masks.forEach(mask -> mask.reserveRows(rowLimit));
             if (!table.edges.isEmpty() || !table.masks.isEmpty()) {
                 IntStream.range(0, Math.ceilDiv(rowLimit, ROWS_PER_TASK))
                         .map(task -> task * ROWS_PER_TASK)
-                        .forEach(row ->
-                                tasks.add(() -> linkRows(table, row, row + Math.min(ROWS_PER_TASK, rowLimit - row))));
+                        .forEach(row -> tasks.add(() -> linkRows(table, row, Math.min(ROWS_PER_TASK, rowLimit - row))));
             }
         }
         runTasks(tasks, Runnable::run);
-        tables.forEach(BulkClosure::addMissingValues);
+        tables.forEach(this::addMissingValues);
         runTasks(
-                tables.stream().flatMap(table -> table.edges.stream()).toList(),
+                largestFirst.stream().flatMap(table -> table.edges.stream()).toList(),
                 edge -> edge.linkAllChildren(
                         tables.get(edge.foreignKey.childTable()).getRowLimit()));
         for (Stage stage : stages) {
@@ -57,12 +64,14 @@ final class BulkClosure {
         }
     }
 
-    private <T> void runTasks(List<T> items, Consumer<T> action) {
-        (isParallel ? items.parallelStream() : items.stream()).forEach(action);
+    private static <T> void runTasks(List<T> items, Consumer<T> action) {
+        ParallelTasks.runTasks(items.size(), index -> action.accept(items.get(index)));
     }
 
     private static void indexRows(TableGraph table) {
         table.index.finishLoad();
+        table.edges.forEach(edge -> edge.reserveRows(table.getRowLimit()));
+        table.masks.forEach(mask -> mask.reserveRows(table.getRowLimit()));
         RowReader reader = new RowReader(table.table.columns());
         for (KeyDomain.Secondary domain : table.domains) {
             for (int row = 0; row < table.getRowLimit(); row++) {
@@ -71,7 +80,7 @@ final class BulkClosure {
         }
     }
 
-    private static void linkRows(TableGraph table, int fromRow, int toRow) {
+    private void linkRows(TableGraph table, int fromRow, int rowCount) {
         RowReader reader = new RowReader(table.table.columns());
         List<ReferenceKey> encoders =
                 table.edges.stream().map(Edge::createEncoder).toList();
@@ -79,8 +88,9 @@ final class BulkClosure {
         List<List<byte @Nullable []>> keysByEdge = new ArrayList<>();
         encoders.forEach(_ -> keysByEdge.add(new ArrayList<>()));
         Prefetcher prefetcher = new Prefetcher();
-        for (int firstRow = fromRow; firstRow < toRow; firstRow += Prefetcher.GROUP_SIZE) {
-            for (int row = firstRow; row < Math.min(toRow, firstRow + Prefetcher.GROUP_SIZE); row++) {
+        for (int offset = 0; offset < rowCount; offset += Prefetcher.GROUP_SIZE) {
+            int firstRow = fromRow + offset;
+            for (int row = firstRow; row < fromRow + Math.min(rowCount, offset + Prefetcher.GROUP_SIZE); row++) {
                 reader.wrap(table.readImage(row));
                 for (int index = 0; index < encoders.size(); index++) {
                     keysByEdge.get(index).add(encoders.get(index).encodeChild(reader));
@@ -96,19 +106,23 @@ final class BulkClosure {
         }
     }
 
-    private static void setValues(Edge edge, int firstRow, List<byte @Nullable []> keys, Prefetcher prefetcher) {
+    private void setValues(Edge edge, int firstRow, List<byte @Nullable []> keys, Prefetcher prefetcher) {
         int[] values = edge.domain.index().findIds(keys, prefetcher);
         for (int index = 0; index < values.length; index++) {
-            if (keys.get(index) != null) {
-                edge.setValue(firstRow + index, values[index] == NOT_FOUND ? MISSING_VALUE : values[index]);
+            if (values[index] != NOT_FOUND) {
+                edge.setValue(firstRow + index, values[index]);
+            } else if (keys.get(index) != null) {
+                edge.setValue(firstRow + index, MISSING_VALUE);
+                edgesWithMissingValues.add(edge);
             }
         }
     }
 
-    private static void addMissingValues(TableGraph table) {
+    private void addMissingValues(TableGraph table) {
         RowReader reader = new RowReader(table.table.columns());
         for (Edge edge : table.edges) {
-            for (int row = 0; row < table.getRowLimit(); row++) {
+            int rowLimit = edgesWithMissingValues.contains(edge) ? table.getRowLimit() : 0;
+            for (int row = 0; row < rowLimit; row++) {
                 if (edge.getValue(row) == MISSING_VALUE) {
                     edge.setValue(row, edge.resolveValue(reader.wrap(table.readImage(row))));
                 }
@@ -136,28 +150,30 @@ final class BulkClosure {
         try (PagedMemory temporary = new PagedMemory()) {
             PagedArray offsets = temporary.createArray();
             PagedArray sortedSets = temporary.createArray();
-            offsets.reserveBytes((long) valueLimit * Integer.BYTES);
-            visitReferences(flows, valueLimit, (value, _) -> offsets.setInt(value, offsets.getInt(value) + 1));
-            int offset = 0;
+            offsets.reserveBytes((long) valueLimit * Long.BYTES);
+            visitReferences(flows, valueLimit, (value, _) -> offsets.setLong(value, offsets.getLong(value) + 1));
+            long offset = 0;
             for (int value = 0; value < valueLimit; value++) {
-                int count = offsets.getInt(value);
-                offsets.setInt(value, offset);
-                offset = Math.addExact(offset, count);
+                long count = offsets.getLong(value);
+                offsets.setLong(value, offset);
+                offset += count;
             }
-            sortedSets.reserveBytes((long) offset * Integer.BYTES);
+            sortedSets.reserveBytes(offset * Integer.BYTES);
             visitReferences(flows, valueLimit, (value, set) -> {
-                int index = offsets.getInt(value);
+                long index = offsets.getLong(value);
                 sortedSets.setInt(index, set);
-                offsets.setInt(value, index + 1);
+                offsets.setLong(value, index + 1);
             });
-            int start = 0;
-            for (int value = 0; value < valueLimit; value++) {
-                int end = offsets.getInt(value);
-                if (end > start) {
-                    first.handles().setInt(value, first.multisets().createMultiset(sortedSets, start, end));
+            first.handles().reserveBytes((long) valueLimit * Integer.BYTES);
+            workers.processRanges(valueLimit, VALUES_PER_TASK, (worker, fromValue, toValue) -> {
+                for (int value = fromValue; value < toValue; value++) {
+                    long start = value == 0 ? 0 : offsets.getLong(value - 1);
+                    long end = offsets.getLong(value);
+                    if (end > start) {
+                        first.handles().setInt(value, worker.multisets().createMultiset(sortedSets, start, end));
+                    }
                 }
-                start = end;
-            }
+            });
         }
     }
 

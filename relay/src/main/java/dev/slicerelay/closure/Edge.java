@@ -155,6 +155,7 @@ final class Edge {
     /** Builds the lists of children, in ascending order, after a load has set all values. */
     void linkAllChildren(int rowLimit) {
         if (!childFlows.isEmpty()) {
+            siblings.reserveBytes(2L * rowLimit * Integer.BYTES);
             for (int child = rowLimit - 1; child >= 0; child--) {
                 linkChild(child, getValue(child));
             }

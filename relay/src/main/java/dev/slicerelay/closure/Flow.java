@@ -6,6 +6,7 @@ import static dev.slicerelay.store.OfficeSets.EMPTY;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SetMultisets;
+import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SetUnion;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -136,31 +137,37 @@ sealed interface Flow {
         public void propagateGain(int row, int oldSet, int newSet, int gainedSet) {
             int value = edge.getValue(row);
             if (value != NOT_FOUND) {
-                updateMultiset(value, oldSet, newSet);
-                invalidateParent(value, EMPTY, gainedSet);
+                updateMultiset(multisets, value, oldSet, newSet);
+                invalidateParent(value, EMPTY, gainedSet, false);
             }
         }
 
         private void replaceSet(int value, int oldSet, int newSet) {
             if (value != NOT_FOUND) {
-                updateMultiset(value, oldSet, newSet);
-                invalidateParent(value, oldSet, newSet);
+                updateMultiset(multisets, value, oldSet, newSet);
+                invalidateParent(value, oldSet, newSet, target.needsRetraction(oldSet, newSet));
             }
         }
 
-        private void updateMultiset(int value, int oldSet, int newSet) {
+        /** Several threads may replace existing elements for distinct values, each through its own {@code updater}. */
+        void updateMultiset(SetMultisets updater, int value, int oldSet, int newSet) {
             int oldHandle = handles.getInt(value);
-            int newHandle = multisets.replaceSet(oldHandle, oldSet, newSet);
+            int newHandle = updater.replaceSet(oldHandle, oldSet, newSet);
             if (newHandle != oldHandle) {
                 handles.setInt(value, newHandle);
             }
         }
 
         /** States that the multiset of {@code value} has had {@code oldSet} replaced by {@code newSet}. */
-        void invalidateParent(int value, int oldSet, int newSet) {
+        void invalidateParent(int value, int oldSet, int newSet, boolean mayLose) {
             int parent = edge.domain.getOwner(value);
-            if (parent != NOT_FOUND && Math.max(oldSet, newSet) > EMPTY) {
-                target.handleChildChange(parent, Math.max(oldSet, EMPTY), Math.max(newSet, EMPTY), mask != null);
+            if (parent == NOT_FOUND || Math.max(oldSet, newSet) <= EMPTY) {
+                return;
+            }
+            if (mask == null && oldSet <= EMPTY && SetStore.isSingleton(newSet)) {
+                target.addGain(parent, newSet);
+            } else {
+                target.invalidateRow(parent, mayLose);
             }
         }
 

@@ -127,8 +127,13 @@ final class GraphBuilder {
             case Rule.ParentOf selector -> {
                 Edge edge = getEdge(selector.foreignKey());
                 Layer source = tables.get(edge.foreignKey.childTable()).selectedLayer;
-                edge.addFlow(planFlow(
-                        new Flow.ToParent(source, target, edge, mask, memory.createArray(), storage.getMultisets())));
+                edge.addFlow(planFlow(new Flow.ToParent(
+                        source,
+                        target,
+                        edge,
+                        mask,
+                        memory.createArray(),
+                        storage.getWorkers().getWriter().multisets())));
             }
         }
     }
@@ -180,7 +185,13 @@ final class GraphBuilder {
             MultisetKey key = new MultisetKey(edge.domain.index(), isInternal);
             boolean sharesEarlierInput = referenceMultisets.containsKey(key);
             PagedArray handles = referenceMultisets.computeIfAbsent(key, _ -> memory.createArray());
-            Flow.ToParent flow = new Flow.ToParent(source, target, edge, null, handles, storage.getMultisets());
+            Flow.ToParent flow = new Flow.ToParent(
+                    source,
+                    target,
+                    edge,
+                    null,
+                    handles,
+                    storage.getWorkers().getWriter().multisets());
             edge.addFlow(flow);
             target.addInput(flow, isInternal, sharesEarlierInput);
         }));

@@ -1,69 +1,51 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SetMultisets;
-import dev.slicerelay.store.SetStore;
-import dev.slicerelay.store.SetUnion;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
- * Evaluates the rows of an acyclic layer in groups, and a large group on several threads.
+ * Evaluates one group of rows of an acyclic layer, on several threads if it is large.
  *
- * <p>The rows do not depend on each other, so the workers compute their sets concurrently, and only read. The writer then
- * stores the sets. Last, the workers update the parents' multisets, each for its own share of the parents. Only the writer
- * allocates or frees memory, so the result does not depend on the threads' timing.
+ * <p>The rows do not depend on each other, so the workers compute and store their sets concurrently. They then update the
+ * parents' multisets, partitioned by parent. The writer alone records the changes and invalidates the dependent rows, for
+ * which it reads nothing but this group's arrays.
  */
 final class GroupEvaluator {
-    private static final int MAX_ROW_COUNT = 1 << 14;
-    private static final int MIN_ROWS_PER_WORKER = 1 << 10;
-    private static final int MAX_WORKER_COUNT = 8;
+    private static final int MAX_ROW_COUNT = 1 << 17;
+    private static final int PARTITIONS_PER_THREAD = 4;
 
-    private record Worker(int index, SetUnion union, SetMultisets multisets, Prefetcher prefetcher) {}
-
-    @FunctionalInterface
-    private interface RangeConsumer {
-        void accept(Worker worker, int start, int end);
-    }
-
-    private final SetStore sets;
-    private final List<Worker> workers;
-    private final int[] rows = new int[MAX_ROW_COUNT];
-    private final int[] oldSets = new int[MAX_ROW_COUNT];
-    private final int[] newSets = new int[MAX_ROW_COUNT];
-
-    /** The members of each new set that is {@link SetUnion#NEW_SET}. */
-    private final long[][] newMembers = new long[MAX_ROW_COUNT][];
-
-    private final int[] values = new int[MAX_ROW_COUNT];
-    private final boolean[] needsAllocation = new boolean[MAX_ROW_COUNT];
+    private final Layer layer;
+    private final WorkerPool workers;
+    private final int[] rows;
+    private final int[] oldSets;
+    private final int[] newSets;
     private int rowCount;
 
-    GroupEvaluator(Storage storage) {
-        sets = storage.getSets();
-        workers = IntStream.range(
-                        0, Math.min(MAX_WORKER_COUNT, Runtime.getRuntime().availableProcessors()))
-                .mapToObj(index -> new Worker(
-                        index, new SetUnion(sets), storage.getMultisets().createView(), new Prefetcher()))
-                .toList();
+    private GroupEvaluator(Layer layer, WorkerPool workers, int[] rows) {
+        this.layer = layer;
+        this.workers = workers;
+        this.rows = rows;
+        rowCount = rows.length;
+        oldSets = new int[rowCount];
+        newSets = new int[rowCount];
     }
 
-    void evaluateRows(Layer layer, RowSet invalidRows) {
+    static void evaluateRows(Layer layer, RowSet invalidRows, WorkerPool workers) {
+        IntArrayList group = new IntArrayList();
         invalidRows.drain(row -> {
-            rows[rowCount++] = row;
-            if (rowCount == MAX_ROW_COUNT) {
-                evaluateGroup(layer);
+            if (group.size() == MAX_ROW_COUNT) {
+                new GroupEvaluator(layer, workers, group.toIntArray()).evaluateGroup();
+                group.clear();
             }
+            group.add(row);
         });
-        evaluateGroup(layer);
+        new GroupEvaluator(layer, workers, group.toIntArray()).evaluateGroup();
     }
 
-    private void evaluateGroup(Layer layer) {
-        runOnRanges((worker, start, end) -> computeSets(layer, worker, start, end));
-        storeChangedSets(layer);
+    private void evaluateGroup() {
+        updateSets();
         for (Flow flow : layer.getExternalOutputs()) {
             if (flow instanceof Flow.ToParent toParent) {
                 updateParents(toParent);
@@ -71,34 +53,24 @@ final class GroupEvaluator {
                 invalidateTargets(flow);
             }
         }
-        rowCount = 0;
     }
 
-    private void computeSets(Layer layer, Worker worker, int start, int end) {
-        layer.prefetchInputs(() -> worker.prefetcher().startAt(rows, start, end));
-        for (int index = start; index < end; index++) {
-            oldSets[index] = layer.getSet(rows[index]);
-            layer.addInputs(rows[index], false, worker.union());
-            newSets[index] = worker.union().finishWithoutAllocation(oldSets[index]);
-            if (newSets[index] == SetUnion.NEW_SET) {
-                newMembers[index] = worker.union().copyMembers();
+    /** Stores and records the new sets, and reduces the group to the rows that have one. */
+    private void updateSets() {
+        long[] addresses = new long[rowCount];
+        workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
+            layer.updateSets(rows, oldSets, newSets, start, end, worker);
+            for (int index = start; index < end; index++) {
+                addresses[index] = layer.table.index.getAddress(rows[index]);
             }
-        }
-    }
-
-    /** Stores the new sets, and reduces the group to the rows that have one. */
-    private void storeChangedSets(Layer layer) {
+        });
         int changedCount = 0;
         for (int index = 0; index < rowCount; index++) {
-            if (index % Prefetcher.GROUP_SIZE == 0) {
-                sets.prefetchSets(workers.getFirst().prefetcher().startAt(oldSets, index, getRangeEnd(index)));
-            }
             if (newSets[index] != oldSets[index]) {
-                int newSet = newSets[index] == SetUnion.NEW_SET ? sets.createSet(newMembers[index]) : newSets[index];
-                layer.changeSet(rows[index], oldSets[index], newSet);
+                layer.recordChange(rows[index], addresses[index], oldSets[index]);
                 rows[changedCount] = rows[index];
                 oldSets[changedCount] = oldSets[index];
-                newSets[changedCount++] = newSet;
+                newSets[changedCount++] = newSets[index];
             }
         }
         rowCount = changedCount;
@@ -107,75 +79,73 @@ final class GroupEvaluator {
     private void invalidateTargets(Flow flow) {
         for (int index = 0; index < rowCount; index++) {
             if (index % Prefetcher.GROUP_SIZE == 0 && flow instanceof Flow.ToChildren toChildren) {
-                toChildren.prefetchChildren(workers.getFirst().prefetcher().startAt(rows, index, getRangeEnd(index)));
+                int end = Math.min(rowCount, index + Prefetcher.GROUP_SIZE);
+                toChildren.prefetchChildren(workers.getWriter().prefetcher().startAt(rows, index, end));
             }
             flow.propagateChange(rows[index], oldSets[index], newSets[index]);
         }
     }
 
     private void updateParents(Flow.ToParent flow) {
-        runOnRanges((_, start, end) -> {
+        int[] values = new int[rowCount];
+        workers.processRanges(rowCount, 32 * Prefetcher.GROUP_SIZE, (_, start, end) -> {
             for (int index = start; index < end; index++) {
                 values[index] = flow.edge().getValue(rows[index]);
             }
         });
-        runOnWorkers(worker -> updateMultisets(flow, worker));
-        for (int index = 0; index < rowCount; index++) {
-            if (needsAllocation[index]) {
-                needsAllocation[index] = false;
-                flow.propagateChange(rows[index], oldSets[index], newSets[index]);
-            } else if (values[index] != Slices.NOT_FOUND) {
-                flow.invalidateParent(values[index], oldSets[index], newSets[index]);
-            }
-        }
-    }
-
-    private void updateMultisets(Flow.ToParent flow, Worker worker) {
-        int workerCount = getWorkerCount();
-        IntArrayList ownIndexes = new IntArrayList(rowCount / workerCount);
-        IntArrayList ownValues = new IntArrayList(rowCount / workerCount);
-        for (int index = 0; index < rowCount; index++) {
-            // Runs of 16 values share a cache line of handles.
-            if (values[index] != Slices.NOT_FOUND && (values[index] >> 4) % workerCount == worker.index()) {
-                ownIndexes.add(index);
-                ownValues.add(values[index]);
-            }
-        }
-        for (int own = 0; own < ownIndexes.size(); own++) {
-            if (own % Prefetcher.GROUP_SIZE == 0) {
-                int end = Math.min(ownValues.size(), own + Prefetcher.GROUP_SIZE);
-                flow.prefetchMultisets(worker.prefetcher().startAt(ownValues.elements(), own, end));
-            }
-            int index = ownIndexes.getInt(own);
-            if (!worker.multisets().tryReplaceSet(flow.handles(), values[index], oldSets[index], newSets[index])) {
-                needsAllocation[index] = true;
-            }
-        }
-    }
-
-    /** Splits the group among the workers, in ranges of at most {@link Prefetcher#GROUP_SIZE} rows. */
-    private void runOnRanges(RangeConsumer consumer) {
-        int stride = getWorkerCount() * Prefetcher.GROUP_SIZE;
-        runOnWorkers(worker -> {
-            for (int start = worker.index() * Prefetcher.GROUP_SIZE; start < rowCount; start += stride) {
-                consumer.accept(worker, start, getRangeEnd(start));
+        int[] indexes = new int[rowCount];
+        boolean[] mayLose = new boolean[rowCount];
+        workers.processPartitions(partitionByValue(values, indexes), (worker, start, end) -> {
+            for (int first = start; first < end; first += Prefetcher.GROUP_SIZE) {
+                int[] range = Arrays.copyOfRange(indexes, first, Math.min(end, first + Prefetcher.GROUP_SIZE));
+                prefetchMultisets(flow, range, values, worker.prefetcher());
+                for (int index : range) {
+                    flow.updateMultiset(worker.multisets(), values[index], oldSets[index], newSets[index]);
+                    if (flow.target().isCyclic() && worker.union().hasLostMembers(oldSets[index], newSets[index])) {
+                        mayLose[index] = true;
+                    }
+                }
             }
         });
-    }
-
-    private void runOnWorkers(Consumer<Worker> task) {
-        if (getWorkerCount() == 1) {
-            task.accept(workers.getFirst());
-        } else {
-            workers.subList(0, getWorkerCount()).parallelStream().forEach(task);
+        for (int index = 0; index < rowCount; index++) {
+            if (values[index] != Slices.NOT_FOUND) {
+                flow.invalidateParent(values[index], oldSets[index], newSets[index], mayLose[index]);
+            }
         }
     }
 
-    private int getWorkerCount() {
-        return Math.clamp(rowCount / MIN_ROWS_PER_WORKER, 1, workers.size());
+    private static void prefetchMultisets(Flow.ToParent flow, int[] indexes, int[] values, Prefetcher prefetcher) {
+        int[] selected = new int[indexes.length];
+        for (int index = 0; index < indexes.length; index++) {
+            selected[index] = values[indexes[index]];
+        }
+        flow.prefetchMultisets(prefetcher.startAt(selected, 0, selected.length));
     }
 
-    private int getRangeEnd(int start) {
-        return Math.min(rowCount, start + Prefetcher.GROUP_SIZE);
+    /** Sorts the indexes of the rows that have a value into {@code indexes}, and returns the bounds of the partitions. */
+    private int[] partitionByValue(int[] values, int[] indexes) {
+        int threadCount = WorkerPool.getThreadCount(rowCount);
+        int partitionCount = threadCount == 1 ? 1 : PARTITIONS_PER_THREAD * threadCount;
+        int[] bounds = new int[partitionCount + 1];
+        for (int value : values) {
+            if (value != Slices.NOT_FOUND) {
+                bounds[getPartition(value, partitionCount) + 1]++;
+            }
+        }
+        for (int partition = 0; partition < partitionCount; partition++) {
+            bounds[partition + 1] += bounds[partition];
+        }
+        int[] offsets = bounds.clone();
+        for (int index = 0; index < rowCount; index++) {
+            if (values[index] != Slices.NOT_FOUND) {
+                indexes[offsets[getPartition(values[index], partitionCount)]++] = index;
+            }
+        }
+        return bounds;
+    }
+
+    /** Runs of 16 values, which share a cache line of handles, have one partition. */
+    private static int getPartition(int value, int partitionCount) {
+        return (int) ((Integer.toUnsignedLong((value >> 4) * 0x9E3779B1) * partitionCount) >>> 32);
     }
 }

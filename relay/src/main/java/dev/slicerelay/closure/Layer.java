@@ -1,6 +1,5 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
@@ -8,10 +7,12 @@ import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SetUnion;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
@@ -21,6 +22,8 @@ final class Layer implements AutoCloseable {
 
     /** Each gain may create a set, so a large batch evaluates its rows instead. */
     private static final int MAX_GAIN_COUNT = 4096;
+
+    private static final int LOADED_ROWS_PER_TASK = 4096;
 
     final TableGraph table;
 
@@ -83,19 +86,18 @@ final class Layer implements AutoCloseable {
         return setsByRow.getInt(row);
     }
 
-    /** States that a child of the row has changed its set. {@code isMasked} if a rule's filter may ignore the child. */
-    void handleChildChange(int row, int oldSet, int newSet, boolean isMasked) {
-        boolean addsOneOffice = !isMasked && oldSet == OfficeSets.EMPTY && SetStore.isSingleton(newSet);
-        if (addsOneOffice && !isCyclic() && gains.size() < MAX_GAIN_COUNT) {
-            gains.add(((long) row << 32) | newSet);
+    /** States that an input of the row has gained the one office of {@code gainedSet}, and lost none. */
+    void addGain(int row, int gainedSet) {
+        if (!isCyclic() && gains.size() < MAX_GAIN_COUNT) {
+            gains.add(((long) row << 32) | gainedSet);
         } else {
-            invalidateRow(row, !retractedRows.contains(row) && needsRetraction(oldSet, newSet));
+            invalidateRow(row, false);
         }
     }
 
     /** Returns the {@code mayLose} argument of {@link #invalidateRow} for an input that changes between two sets. */
     boolean needsRetraction(int oldSet, int newSet) {
-        return isCyclic() && sets.hasLostMembers(oldSet, newSet);
+        return isCyclic() && storage.getUnion().hasLostMembers(oldSet, newSet);
     }
 
     /** Schedules the row's evaluation. In a cyclic layer, {@code mayLose} must be true if an input lost an office. */
@@ -116,13 +118,14 @@ final class Layer implements AutoCloseable {
     }
 
     /** Evaluates the invalid rows, and returns whether there were any. */
-    boolean evaluateRows(GroupEvaluator evaluator) {
+    boolean evaluateRows() {
         applyGains();
         boolean hasWork = !invalidRows.isUnused();
         if (hasWork && isCyclic()) {
             invalidRows.drain(row -> evaluateCyclicRow(row, true));
         } else if (hasWork) {
-            evaluator.evaluateRows(this, invalidRows);
+            reserveRows();
+            GroupEvaluator.evaluateRows(this, invalidRows, storage.getWorkers());
         }
         return hasWork;
     }
@@ -153,7 +156,7 @@ final class Layer implements AutoCloseable {
     }
 
     /** Loads what the evaluation of some rows reads. {@code rows} starts a new chain at them. */
-    void prefetchInputs(Supplier<Prefetcher> rows) {
+    private void prefetchInputs(Supplier<Prefetcher> rows) {
         prefetchSets(rows.get());
         table.index.prefetchAddresses(rows.get());
         externalInputs.forEach(flow -> flow.prefetchInputs(rows.get()));
@@ -173,11 +176,40 @@ final class Layer implements AutoCloseable {
     }
 
     /** Stores and records a row's new set. The caller informs the later stages. */
-    void changeSet(int row, int oldSet, int newSet) {
-        if (equals(table.getSliceLayer())) {
-            table.changes.recordRow(row, table.index.getAddress(row), oldSet);
-        }
+    private void changeSet(int row, int oldSet, int newSet) {
+        recordChange(row, table.index.getAddress(row), oldSet);
         assignSet(row, oldSet, newSet);
+    }
+
+    /** Adds a row whose set changes to the batch's change set, if this layer determines the slices. */
+    void recordChange(int row, long address, int oldSet) {
+        if (equals(table.getSliceLayer())) {
+            table.changes.recordRow(row, address, oldSet);
+        }
+    }
+
+    /** Allows concurrent {@link #updateSets} calls. A layer without seeds and inputs never stores a set. */
+    private void reserveRows() {
+        if (!seeds.isEmpty() || !inputs.isEmpty()) {
+            setsByRow.reserveBytes((long) table.getRowLimit() * Integer.BYTES);
+        }
+    }
+
+    /**
+     * Evaluates the elements of {@code rows} in [start, end) of an acyclic layer, and stores their sets. It fills the same
+     * range of {@code oldSets} and {@code newSets}.
+     */
+    void updateSets(int[] rows, int[] oldSets, int[] newSets, int start, int end, Worker worker) {
+        prefetchInputs(() -> worker.prefetcher().startAt(rows, start, end));
+        for (int index = start; index < end; index++) {
+            oldSets[index] = getSet(rows[index]);
+            addInputs(rows[index], false, worker.union());
+            newSets[index] = worker.union().finishUnion(oldSets[index]);
+            if (newSets[index] != oldSets[index]) {
+                setsByRow.setInt(rows[index], newSets[index]);
+            }
+        }
+        sets.replaceReferences(oldSets, newSets, start, end);
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
@@ -185,8 +217,7 @@ final class Layer implements AutoCloseable {
         return storage.getUnion().finishUnion(currentSet);
     }
 
-    /** Adds the row's seeds and inputs to {@code union}. Several threads may call it while none writes. */
-    void addInputs(int row, boolean usesInternalInputs, SetUnion union) {
+    private void addInputs(int row, boolean usesInternalInputs, SetUnion union) {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
             return;
         }
@@ -223,7 +254,7 @@ final class Layer implements AutoCloseable {
             int row = (int) (savedSets.get(index) >>> 32);
             int savedSet = (int) savedSets.get(index);
             int currentSet = getSet(row);
-            if (!sets.hasEqualMembers(savedSet, currentSet)) {
+            if (!storage.getUnion().hasEqualMembers(savedSet, currentSet)) {
                 propagateChange(externalOutputs, row, savedSet, currentSet);
             } else if (savedSet != currentSet) {
                 assignSet(row, currentSet, savedSet);
@@ -239,8 +270,24 @@ final class Layer implements AutoCloseable {
         invalidRows.clear();
     }
 
-    /** Evaluates a row of a load, which records no change and notifies no later stage. */
-    void loadRow(int row) {
+    /** Evaluates each row of a load once, which records no change and notifies no later stage. */
+    void loadAllRows() {
+        if (isCyclic()) {
+            IntStream.range(0, table.getRowLimit()).forEach(this::loadRow);
+            return;
+        }
+        reserveRows();
+        storage.getWorkers().processRanges(table.getRowLimit(), LOADED_ROWS_PER_TASK, (worker, fromRow, toRow) -> {
+            int[] rows = IntStream.range(fromRow, toRow).toArray();
+            int[] oldSets = new int[rows.length];
+            int[] newSets = new int[rows.length];
+            for (int start = 0; start < rows.length; start += Prefetcher.GROUP_SIZE) {
+                updateSets(rows, oldSets, newSets, start, Math.min(rows.length, start + Prefetcher.GROUP_SIZE), worker);
+            }
+        });
+    }
+
+    private void loadRow(int row) {
         int oldSet = getSet(row);
         int newSet = computeSet(row, oldSet, true);
         if (newSet != oldSet) {

@@ -43,7 +43,6 @@ public final class Mirror implements Slices, AutoCloseable {
     private final OfficeDirectory offices;
     private final List<TableGraph> tables = new ArrayList<>();
     private final List<Stage> stages;
-    private final GroupEvaluator evaluator;
     private final ChangeSet emptyChangeSet;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -58,7 +57,6 @@ public final class Mirror implements Slices, AutoCloseable {
             tables.add(new TableGraph(tables.size(), table, storage));
         }
         stages = new GraphBuilder(definition, storage, offices, tables).buildStages();
-        evaluator = new GroupEvaluator(storage);
         emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
@@ -132,7 +130,7 @@ public final class Mirror implements Slices, AutoCloseable {
         for (int row = 0; row < officesTable.getRowLimit(); row++) {
             offices.toggleOffice(officesTable.readImage(row));
         }
-        new BulkClosure(tables).buildGraph(stages);
+        new BulkClosure(tables, storage.getWorkers()).buildGraph(stages);
         offices.commitBatch();
     }
 
@@ -143,7 +141,7 @@ public final class Mirror implements Slices, AutoCloseable {
         if (!offices.getResolvedMarkers().isEmpty()) {
             tables.forEach(TableGraph::resolveNewOffices);
         }
-        stages.forEach(stage -> stage.propagateChanges(evaluator));
+        stages.forEach(Stage::propagateChanges);
         SpillArray entries = storage.createSpillArray();
         try {
             PackedChangeSet.collectEntries(tables, entries);

@@ -13,9 +13,9 @@ import java.util.function.Predicate;
  * are evaluated until nothing changes, which only adds offices and so ends at the least fixed point.
  */
 record Stage(List<Layer> layers) {
-    void propagateChanges(GroupEvaluator evaluator) {
+    void propagateChanges() {
         repeatUntilIdle(Layer::retractRows);
-        repeatUntilIdle(layer -> layer.evaluateRows(evaluator));
+        repeatUntilIdle(Layer::evaluateRows);
         layers.forEach(Layer::publishChanges);
         // Restoring a set id invalidates the row's neighbors, although no members changed.
         layers.forEach(Layer::clearInvalidRows);
@@ -23,11 +23,7 @@ record Stage(List<Layer> layers) {
 
     /** Computes all sets of a load. The multisets of the inputs must be built. */
     void loadSets() {
-        for (Layer layer : layers) {
-            for (int row = 0; row < layer.table.getRowLimit(); row++) {
-                layer.loadRow(row);
-            }
-        }
+        layers.forEach(Layer::loadAllRows);
         repeatUntilIdle(Layer::loadInvalidRows);
     }
 

@@ -1,47 +1,88 @@
 package dev.slicerelay.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * Allocates blocks of up to one chunk from a {@link PagedArray}, with a free list for each of four size classes per power
- * of two. A block is identified by its positive offset in 8-byte words, and never crosses a chunk boundary.
+ * Blocks of up to one chunk in a {@link PagedArray}, in four size classes per power of two. A block is identified by its
+ * positive offset in 8-byte words, and never crosses a chunk boundary. Each thread allocates through its own {@link
+ * BlockAllocator}.
  */
 final class BlockHeap {
-    /** The array starts with the heads of the free lists. */
-    private static final int HEADER_WORDS = 32;
+    static final int SIZE_CLASS_COUNT = getSizeClass(PagedArray.CHUNK_BYTES) + 1;
 
     private static final int CHUNK_WORDS = PagedArray.CHUNK_BYTES / Long.BYTES;
     private static final int MAX_WORDS = Integer.MAX_VALUE - SetStore.FIRST_STORED_SET;
+    private static final VarHandle INT_VIEW =
+            MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final PagedArray array;
     private final Scalar usedWords;
 
+    /** A stack for each size class. A list through the blocks themselves would cost a cache miss for each. */
+    private final PagedArray[] freeBlocks = new PagedArray[SIZE_CLASS_COUNT];
+
+    private final Scalar[] freeCounts = new Scalar[SIZE_CLASS_COUNT];
+    private final List<BlockAllocator> allocators = new ArrayList<>();
+
     BlockHeap(PagedMemory memory) {
         array = memory.createArray();
         usedWords = memory.createScalar();
-        usedWords.set(HEADER_WORDS);
+        usedWords.set(1);
+        Arrays.setAll(freeBlocks, _ -> memory.createArray());
+        Arrays.setAll(freeCounts, _ -> memory.createScalar());
     }
 
     static int getSizeClass(int byteCount) {
         int lastWord = (byteCount - 1) / Long.BYTES;
-        int shift = getClassShift(lastWord);
+        int shift = Math.max(0, 29 - Integer.numberOfLeadingZeros(lastWord));
         return 4 * shift + (lastWord >> shift);
     }
 
-    private static int getClassShift(int lastWord) {
-        return Math.max(0, 29 - Integer.numberOfLeadingZeros(lastWord));
+    static int getWordCount(int sizeClass) {
+        int shift = Math.max(0, sizeClass / 4 - 1);
+        return (sizeClass - 4 * shift + 1) << shift;
     }
 
-    /** Returns a block with undefined contents. */
-    int allocateBlock(int byteCount) {
-        int sizeClass = getSizeClass(byteCount);
-        int reused = array.getInt(sizeClass);
-        if (reused != 0) {
-            array.setInt(sizeClass, getInt(reused, 0));
-            return reused;
+    BlockAllocator createAllocator() {
+        allocators.add(new BlockAllocator(this));
+        return allocators.getLast();
+    }
+
+    void flushAllocators() {
+        allocators.forEach(BlockAllocator::flushCache);
+    }
+
+    /** Allows threads to write distinct blocks while the heap grows. */
+    void allowConcurrentWrites() {
+        array.reserveBytes(PagedArray.CHUNK_BYTES);
+    }
+
+    /** Pushes {@code count} free or new blocks on {@code stack}. */
+    synchronized void takeBlocks(int sizeClass, int count, IntArrayList stack) {
+        Scalar freeCount = freeCounts[sizeClass];
+        for (int index = 0; index < count; index++) {
+            stack.push(
+                    freeCount.get() > 0
+                            ? freeBlocks[sizeClass].getInt(freeCount.getAndAdd(-1) - 1)
+                            : appendBlock(getWordCount(sizeClass)));
         }
-        int lastWord = (byteCount - 1) / Long.BYTES;
-        int wordCount = (lastWord | ((1 << getClassShift(lastWord)) - 1)) + 1;
+    }
+
+    /** Pops {@code count} blocks from {@code stack} and frees them. */
+    synchronized void returnBlocks(int sizeClass, int count, IntArrayList stack) {
+        for (int index = 0; index < count; index++) {
+            freeBlocks[sizeClass].setInt(freeCounts[sizeClass].getAndAdd(1), stack.popInt());
+        }
+    }
+
+    private int appendBlock(int wordCount) {
         long block = usedWords.get();
         if (block % CHUNK_WORDS + wordCount > CHUNK_WORDS) {
             block += CHUNK_WORDS - block % CHUNK_WORDS;
@@ -50,13 +91,8 @@ final class BlockHeap {
             throw new IllegalStateException("the office sets or their counts exceed the limit of 16 GiB");
         }
         usedWords.set(block + wordCount);
+        array.reserveBytes(usedWords.get() * Long.BYTES);
         return (int) block;
-    }
-
-    void freeBlock(int block, int byteCount) {
-        int sizeClass = getSizeClass(byteCount);
-        setInt(block, 0, array.getInt(sizeClass));
-        array.setInt(sizeClass, block);
     }
 
     int getInt(int block, int index) {
@@ -72,6 +108,11 @@ final class BlockHeap {
         int sum = getInt(block, index) + delta;
         setInt(block, index, sum);
         return sum;
+    }
+
+    /** Atomically adds {@code delta} to the first int of the block and returns the sum. */
+    int addIntAtomically(int block, int delta) {
+        return (int) INT_VIEW.getAndAdd(editChunk(block, Integer.BYTES), getOffset(block), delta) + delta;
     }
 
     void prefetchBlocks(Prefetcher ids, int firstId, int lineCount) {

@@ -80,6 +80,7 @@ final class HashChains {
 
     /** Links the ids, all of which must come from {@link #addUnlinkedId}. */
     void linkAllIds() {
+        buckets.reserveBytes((getLastBucket() + 1L) * Integer.BYTES);
         for (int id = 0; id < getIdLimit(); id++) {
             linkId(id);
         }

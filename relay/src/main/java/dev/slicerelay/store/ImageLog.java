@@ -1,48 +1,49 @@
 package dev.slicerelay.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The append-only log of row images. An address is a segment number in the high half and an offset in the low half, and
- * is never reused. Reads are lock-free, appends are synchronized, and the other methods belong to the writer thread.
+ * is never reused. Reads are lock-free, {@link #loadRecords} is thread-safe, and the other methods belong to the writer thread.
  */
 final class ImageLog implements RowImages, AutoCloseable {
     private static final int MIN_SEGMENT_BYTES = 64 << 10;
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
-    private static final int BUFFER_BYTES = 256 << 10;
 
     private final Path directory;
-    private final ByteWriter body = new ByteWriter();
-    private final ByteWriter buffer = new ByteWriter();
+
+    /** The writer thread's appender. This object's monitor guards it, because a reader may flush it. */
+    private final LogAppender appender = new LogAppender(this::createSegment);
+
+    private final Deque<LogAppender> idleLoadAppenders = new ConcurrentLinkedDeque<>();
 
     /** Copied on write. */
     private volatile Int2ObjectOpenHashMap<LogSegment> segments = new Int2ObjectOpenHashMap<>();
 
-    /** The address of the first record in {@link #buffer}. */
+    /** No record that {@link #appender} buffers has a lower address. */
     private volatile long bufferedAddress = Long.MAX_VALUE;
 
     private volatile @Nullable MalformedDataException damage;
-    private @Nullable LogSegment activeSegment;
-    private @Nullable RandomAccessFile activeFile;
+
     private int lastNumber;
-    private long liveBytes;
+
     private long discardedBytes;
 
     ImageLog(Path directory) {
@@ -123,46 +124,47 @@ final class ImageLog implements RowImages, AutoCloseable {
     }
 
     synchronized long appendRecord(LogRecord record) {
-        body.clear();
-        record.writeTo(body);
-        int maxFrameBytes = body.size() + LogSegment.MAX_FRAME_OVERHEAD;
-        LogSegment segment = activeSegment;
-        if (segment == null || segment.getCapacity() - segment.usedBytes < maxFrameBytes) {
-            segment = startSegment(
-                    Math.max(maxFrameBytes, Math.clamp(liveBytes / 8, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)));
-        } else if (buffer.size() >= BUFFER_BYTES) {
-            flushBuffer();
-        }
-        long address = toAddress(segment, segment.usedBytes);
-        if (buffer.size() == 0) {
+        long address = appender.appendRecord(record);
+        if (bufferedAddress == Long.MAX_VALUE) {
             bufferedAddress = address;
         }
-        liveBytes += segment.appendFrame(body, buffer);
         return address;
     }
 
-    synchronized void flushBuffer() {
-        if (buffer.size() > 0) {
-            try {
-                requireNonNull(activeFile).write(buffer.getArray(), 0, buffer.size());
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot append to the image log in " + directory, e);
+    /** Writes the first versions of consecutive rows and returns their addresses. Concurrent calls write distinct segments. */
+    long[] loadRecords(int owner, int firstRow, List<byte[]> images) {
+        LogAppender loadAppender =
+                Objects.requireNonNullElseGet(idleLoadAppenders.poll(), () -> new LogAppender(this::createSegment));
+        try {
+            long[] addresses = new long[images.size()];
+            for (int index = 0; index < addresses.length; index++) {
+                addresses[index] =
+                        loadAppender.appendRecord(new LogRecord(owner, firstRow + index, 0, 0, images.get(index)));
             }
-            buffer.clear();
-            bufferedAddress = Long.MAX_VALUE;
+            loadAppender.flushBuffer();
+            return addresses;
+        } finally {
+            idleLoadAppenders.push(loadAppender);
         }
     }
 
-    private LogSegment startSegment(int capacity) {
-        flushBuffer();
+    /** Closes the files that {@link #loadRecords} wrote. */
+    void closeLoadAppenders() {
+        while (!idleLoadAppenders.isEmpty()) {
+            idleLoadAppenders.pop().close();
+        }
+    }
+
+    synchronized void flushBuffer() {
+        appender.flushBuffer();
+        bufferedAddress = Long.MAX_VALUE;
+    }
+
+    private synchronized LogSegment createSegment(int minCapacity) {
+        int capacity = Math.max(minCapacity, Math.clamp(computeLiveBytes() / 8, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
         try {
             LogSegment segment = LogSegment.createFile(directory, ++lastNumber, capacity);
             editSegments(map -> map.put(segment.number, segment));
-            if (activeFile != null) {
-                activeFile.close();
-            }
-            activeFile = new RandomAccessFile(segment.path.toFile(), "rw");
-            activeSegment = segment;
             return segment;
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create an image log segment in " + directory, e);
@@ -174,12 +176,12 @@ final class ImageLog implements RowImages, AutoCloseable {
         LogSegment segment = getSegment(address);
         int growth = (isLive ? 1 : -1) * segment.getFrameBytes((int) address);
         segment.liveBytes += growth;
-        liveBytes += growth;
         discardedBytes -= growth;
     }
 
-    long getLiveBytes() {
-        return liveBytes;
+    /** Returns the size of the records to which an index points. It is approximate during a load. */
+    long computeLiveBytes() {
+        return getSegments().stream().mapToLong(segment -> segment.liveBytes).sum();
     }
 
     /** Returns the size of all records that became garbage since the log was opened. */
@@ -192,7 +194,7 @@ final class ImageLog implements RowImages, AutoCloseable {
     }
 
     boolean isActive(LogSegment segment) {
-        return segment.equals(activeSegment);
+        return appender.isWriting(segment);
     }
 
     /** Unmaps a segment and leaves its file. */
@@ -224,17 +226,16 @@ final class ImageLog implements RowImages, AutoCloseable {
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             LogSegment segment = LogSegment.readState(directory, input);
             editSegments(map -> map.put(segment.number, segment));
-            liveBytes += segment.liveBytes;
+
             files.put(segment.path, segment.usedBytes);
         }
         return files;
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public synchronized void close() {
         getSegments().forEach(LogSegment::close);
-        if (activeFile != null) {
-            activeFile.close();
-        }
+        closeLoadAppenders();
+        appender.close();
     }
 }

@@ -158,13 +158,23 @@ public final class KeyIndex {
 
     /** Adds rows that cannot be found until {@link #finishLoad}. Thread-safe. */
     public void loadRows(List<byte[]> keys, List<byte[]> images) {
-        long[] hashes = keys.stream().mapToLong(KeyIndex::hashKey).toArray();
-        synchronized (log) {
-            for (int index = 0; index < hashes.length; index++) {
-                int id = chains.addUnlinkedId(registerHash(hashes[index]));
-                entries.setLong(id, HAS_ROW | log.appendRecord(new LogRecord(owner, id, 0, 0, images.get(index))));
+        long[] hashes = new long[keys.size()];
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = hashKey(keys.get(index));
+        }
+        int firstId;
+        synchronized (chains) {
+            firstId = chains.getIdLimit();
+            for (long hash : hashes) {
+                chains.addUnlinkedId(registerHash(hash));
             }
             rowCount.getAndAdd(hashes.length);
+        }
+        long[] addresses = log.loadRecords(owner, firstId, images);
+        synchronized (entries) {
+            for (int index = 0; index < addresses.length; index++) {
+                entries.setLong((long) firstId + index, HAS_ROW | addresses[index]);
+            }
         }
     }
 

@@ -65,7 +65,7 @@ final class LogCompactor {
         long garbageBytes = candidates.stream()
                 .mapToLong(candidate -> candidate.usedBytes - candidate.liveBytes)
                 .sum();
-        if (candidates.isEmpty() || garbageBytes <= log.getLiveBytes() / 2) {
+        if (candidates.isEmpty() || garbageBytes <= log.computeLiveBytes() / 2) {
             return null;
         }
         return Collections.min(

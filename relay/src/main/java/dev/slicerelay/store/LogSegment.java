@@ -83,8 +83,8 @@ final class LogSegment implements AutoCloseable {
         return mapping.capacity();
     }
 
-    /** Adds the segment's next frame to {@code output}, which the caller writes to the file, and returns its size. */
-    int appendFrame(ByteWriter body, ByteWriter output) {
+    /** Adds the segment's next frame to {@code output}, which the caller writes to the file. */
+    void appendFrame(ByteWriter body, ByteWriter output) {
         int start = output.size();
         output.writeVarint(body.size());
         output.writeRaw(body.getArray(), 0, body.size());
@@ -95,7 +95,6 @@ final class LogSegment implements AutoCloseable {
         int frameBytes = output.size() - start;
         usedBytes += frameBytes;
         liveBytes += frameBytes;
-        return frameBytes;
     }
 
     byte[] readFrame(int offset) {

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -65,7 +64,7 @@ record PageTable(List<long[]> locations) {
         }
         long[] pagesByFrame = new long[getUsedFrames().length()];
         Arrays.fill(pagesByFrame, -1);
-        IntStream.range(0, arrays.size()).parallel().forEach(array -> {
+        ParallelTasks.runTasks(arrays.size(), array -> {
             long[] pages = locations.get(array);
             arrays.get(array).reserveBytes((long) pages.length * PagedArray.PAGE_BYTES);
             for (int page = 0; page < pages.length; page++) {
@@ -74,25 +73,23 @@ record PageTable(List<long[]> locations) {
                 }
             }
         });
-        IntStream.range(0, Math.ceilDiv(pagesByFrame.length, FRAMES_PER_TASK))
-                .parallel()
-                .forEach(task -> {
-                    try (FileChannel channel = FileChannel.open(file)) {
-                        int frameLimit = Math.min(pagesByFrame.length, (task + 1) * FRAMES_PER_TASK);
-                        for (int frame = task * FRAMES_PER_TASK; frame < frameLimit; frame++) {
-                            if (pagesByFrame[frame] >= 0) {
-                                int array = (int) (pagesByFrame[frame] >>> 32);
-                                int page = (int) pagesByFrame[frame];
-                                readPage(
-                                        channel,
-                                        locations.get(array)[page],
-                                        arrays.get(array).getPage(page).asByteBuffer());
-                            }
-                        }
-                    } catch (IOException e) {
-                        throw new UncheckedIOException("cannot read " + file, e);
+        ParallelTasks.runTasks(Math.ceilDiv(pagesByFrame.length, FRAMES_PER_TASK), task -> {
+            try (FileChannel channel = FileChannel.open(file)) {
+                int frameLimit = Math.min(pagesByFrame.length, (task + 1) * FRAMES_PER_TASK);
+                for (int frame = task * FRAMES_PER_TASK; frame < frameLimit; frame++) {
+                    if (pagesByFrame[frame] >= 0) {
+                        int array = (int) (pagesByFrame[frame] >>> 32);
+                        int page = (int) pagesByFrame[frame];
+                        readPage(
+                                channel,
+                                locations.get(array)[page],
+                                arrays.get(array).getPage(page).asByteBuffer());
                     }
-                });
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + file, e);
+            }
+        });
     }
 
     private static void readPage(FileChannel channel, long location, ByteBuffer page) throws IOException {

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An unbounded off-heap array of zeros that allocates on write and tracks its modified pages for checkpoints.
  *
- * <p>One thread writes. Others may read elements that were published to them, also while the array grows. While it
- * does not grow, several threads may write distinct elements below a {@link #reserveBytes reserved} size.
+ * <p>One thread writes. Others may read elements that were published to them, also while the array grows. Several
+ * threads may write distinct elements below a {@link #reserveBytes reserved} size, and once that size is at least one chunk,
+ * one thread at a time may reserve more meanwhile.
  */
 public final class PagedArray {
     private static final int PAGE_SHIFT = 13;
@@ -19,12 +20,20 @@ public final class PagedArray {
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
     static final int CHUNK_BYTES = 1 << CHUNK_SHIFT;
 
+    /** The dirty flags are in blocks, which growth does not move. */
+    private static final int FLAG_BLOCK_SHIFT = 10;
+
+    private static final int FLAG_BLOCK_LENGTH = 1 << FLAG_BLOCK_SHIFT;
+
+    /** Zeroing new memory is slow, so a large reservation is divided among threads. */
+    private static final int CHUNKS_PER_TASK = 128;
+
     private final PagedMemory memory;
     /** Buffers and not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md). */
     private volatile ByteBuffer[] chunks = {MemorySegment.NULL.asByteBuffer()};
 
-    private long capacity;
-    private boolean[] dirtyPages = new boolean[0];
+    private volatile long capacity;
+    private volatile boolean[][] dirtyFlags = new boolean[0][];
     private @Nullable IntConsumer beforeFirstWrite;
 
     PagedArray(PagedMemory memory) {
@@ -55,27 +64,39 @@ public final class PagedArray {
 
     /** Allocates at least the first {@code byteCount} bytes. */
     public void reserveBytes(long byteCount) {
-        if (byteCount > capacity && capacity < CHUNK_BYTES) {
+        if (byteCount <= capacity) {
+            return;
+        }
+        if (capacity < CHUNK_BYTES) {
             // The first chunk grows by copying, so that a small table needs little memory.
-            int size =
-                    byteCount <= PAGE_BYTES ? PAGE_BYTES : byteCount <= 4 * PAGE_BYTES ? 4 * PAGE_BYTES : CHUNK_BYTES;
+            int size = (int) Math.clamp(2 * Long.highestOneBit(byteCount - 1), PAGE_BYTES, (long) CHUNK_BYTES);
             chunks =
                     new ByteBuffer[] {toBuffer(memory.allocateBytes(size).copyFrom(MemorySegment.ofBuffer(chunks[0])))};
             capacity = size;
         }
         if (byteCount > capacity) {
-            int chunkCount = (int) Math.ceilDiv(byteCount, CHUNK_BYTES);
-            ByteBuffer[] grown = chunkCount > chunks.length ? Arrays.copyOf(chunks, 2 * chunkCount) : chunks;
-            MemorySegment added = memory.allocateBytes((long) chunkCount * CHUNK_BYTES - capacity);
-            for (long offset = 0; offset < added.byteSize(); offset += CHUNK_BYTES) {
-                grown[(int) ((capacity + offset) >> CHUNK_SHIFT)] = toBuffer(added.asSlice(offset, CHUNK_BYTES));
+            addChunks((int) (capacity >> CHUNK_SHIFT), (int) Math.ceilDiv(byteCount, CHUNK_BYTES));
+        }
+        boolean[][] oldFlags = dirtyFlags;
+        if (getPageCount() > oldFlags.length * FLAG_BLOCK_LENGTH) {
+            boolean[][] flags = new boolean[Math.ceilDiv(getPageCount(), FLAG_BLOCK_LENGTH)][];
+            Arrays.setAll(flags, block -> block < oldFlags.length ? oldFlags[block] : new boolean[FLAG_BLOCK_LENGTH]);
+            dirtyFlags = flags;
+        }
+    }
+
+    private void addChunks(int oldCount, int newCount) {
+        ByteBuffer[] grown = newCount > chunks.length ? Arrays.copyOf(chunks, 2 * newCount) : chunks;
+        ParallelTasks.runTasks(Math.ceilDiv(newCount - oldCount, CHUNKS_PER_TASK), task -> {
+            int first = oldCount + task * CHUNKS_PER_TASK;
+            int count = Math.min(CHUNKS_PER_TASK, newCount - first);
+            MemorySegment added = memory.allocateBytes((long) count * CHUNK_BYTES);
+            for (int index = 0; index < count; index++) {
+                grown[first + index] = toBuffer(added.asSlice((long) index * CHUNK_BYTES, CHUNK_BYTES));
             }
-            chunks = grown;
-            capacity += added.byteSize();
-        }
-        if (getPageCount() > dirtyPages.length) {
-            dirtyPages = Arrays.copyOf(dirtyPages, getPageCount() + getPageCount() / 4);
-        }
+        });
+        chunks = grown;
+        capacity = (long) newCount * CHUNK_BYTES;
     }
 
     private static ByteBuffer toBuffer(MemorySegment segment) {
@@ -110,14 +131,20 @@ public final class PagedArray {
 
     /** Returns which pages were modified since the last call. {@code listener} is called before each page's next write. */
     boolean[] takeDirtyPages(IntConsumer listener) {
-        boolean[] result = Arrays.copyOf(dirtyPages, getPageCount());
-        Arrays.fill(dirtyPages, false);
+        boolean[] result = new boolean[getPageCount()];
+        for (int page = 0; page < result.length; page += FLAG_BLOCK_LENGTH) {
+            boolean[] flags = dirtyFlags[page >> FLAG_BLOCK_SHIFT];
+            System.arraycopy(flags, 0, result, page, Math.min(FLAG_BLOCK_LENGTH, result.length - page));
+            Arrays.fill(flags, false);
+        }
         beforeFirstWrite = listener;
         return result;
     }
 
     private void markDirty(int page) {
-        if (page >= dirtyPages.length || !dirtyPages[page]) {
+        boolean[][] flags = dirtyFlags;
+        if (page >> FLAG_BLOCK_SHIFT >= flags.length
+                || !flags[page >> FLAG_BLOCK_SHIFT][page & (FLAG_BLOCK_LENGTH - 1)]) {
             prepareFirstWrite(page);
         }
     }
@@ -127,6 +154,6 @@ public final class PagedArray {
         if (beforeFirstWrite != null) {
             beforeFirstWrite.accept(page);
         }
-        dirtyPages[page] = true;
+        dirtyFlags[page >> FLAG_BLOCK_SHIFT][page & (FLAG_BLOCK_LENGTH - 1)] = true;
     }
 }

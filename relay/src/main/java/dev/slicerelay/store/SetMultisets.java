@@ -4,7 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Multisets of set ids, from which a parent computes the union of its children's sets without visiting the children. The
- * caller stores an int handle, which every update replaces, and keeps the sets alive.
+ * caller stores an int handle, which every update replaces, and keeps the sets alive. Each thread has its own
+ * instance, and instances with one heap may update distinct multisets concurrently.
  *
  * <ul>
  *   <li>0 is the empty multiset.
@@ -25,54 +26,16 @@ public final class SetMultisets {
 
     private final SetStore sets;
     private final BlockHeap heap;
+    private final BlockAllocator allocator;
     private final SlotCounters counters;
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
 
-    SetMultisets(PagedMemory memory, SetStore sets) {
-        this(new BlockHeap(memory), sets);
-    }
-
-    private SetMultisets(BlockHeap heap, SetStore sets) {
+    SetMultisets(BlockHeap heap, SetStore sets) {
         this.sets = sets;
         this.heap = heap;
-        counters = new SlotCounters(heap, sets);
-    }
-
-    /** Returns a view of the same multisets for another thread. */
-    public SetMultisets createView() {
-        return new SetMultisets(heap, sets);
-    }
-
-    /**
-     * Replaces one set by another in the multiset at {@code index} of {@code handles}. It returns false and changes nothing
-     * if that would allocate or free a block, so several views may call it at once for distinct multisets.
-     */
-    public boolean tryReplaceSet(PagedArray handles, int index, int removedSet, int addedSet) {
-        int handle = handles.getInt(index);
-        if (!readList(handle)) {
-            boolean fits = counters.fitsReplacement(handle, removedSet, addedSet);
-            if (fits) {
-                counters.replaceSet(handle, removedSet, addedSet);
-            }
-            return fits;
-        }
-        int oldSizeClass = getSizeClass();
-        removeEntry(removedSet);
-        addEntry(addedSet);
-        if (needsCounters() || getSizeClass() != oldSizeClass) {
-            return false;
-        }
-        int newHandle = writeList(handle);
-        if (newHandle != handle) {
-            handles.setInt(index, newHandle);
-        }
-        return true;
-    }
-
-    /** Returns the size class of the block for {@link #entries}, or -1 if they need none. */
-    private int getSizeClass() {
-        return isPackable() ? -1 : BlockHeap.getSizeClass((1 + length) * Integer.BYTES);
+        allocator = heap.createAllocator();
+        counters = new SlotCounters(heap, allocator, sets);
     }
 
     private boolean isPackable() {
@@ -173,7 +136,7 @@ public final class SetMultisets {
         if (block > 0) {
             int oldByteCount = (1 + heap.getInt(block, 0)) * Integer.BYTES;
             if (!isList || BlockHeap.getSizeClass(oldByteCount) != BlockHeap.getSizeClass(byteCount)) {
-                heap.freeBlock(block, oldByteCount);
+                allocator.freeBlock(block, oldByteCount);
                 block = 0;
             }
         }
@@ -184,7 +147,7 @@ public final class SetMultisets {
             return length == 0 ? 0 : convertToCounters();
         }
         if (block <= 0) {
-            block = heap.allocateBlock(byteCount);
+            block = allocator.allocateBlock(byteCount);
         }
         ByteBuffer chunk = heap.editChunk(block, byteCount);
         chunk.putInt(BlockHeap.getOffset(block), length);

@@ -1,5 +1,6 @@
 package dev.slicerelay.store;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -9,7 +10,7 @@ import java.util.function.LongSupplier;
  * reference count, a length, and either a bitmap of that many words or, if the length is negative, a sorted list of 16-bit
  * slots. Sets are not interned: rows share a set only by inheriting its id.
  *
- * <p>Only the methods of {@link OfficeSets} are thread-safe.
+ * <p>The methods of {@link OfficeSets} are thread-safe. Workers may also create sets and replace references concurrently.
  */
 public final class SetStore implements OfficeSets {
     public static final int MAX_SLOTS = 1 << 16;
@@ -22,12 +23,13 @@ public final class SetStore implements OfficeSets {
     private final RetirementQueue retired;
     private final Scalar wordCount;
     private final LongSupplier committedHorizon;
-    private final SetDelta delta = new SetDelta();
+    private final BlockAllocator reclaimer;
     private long reclaimCount;
 
     SetStore(PagedMemory memory, LongSupplier committedHorizon) {
         this.committedHorizon = committedHorizon;
         heap = new BlockHeap(memory);
+        reclaimer = heap.createAllocator();
         retired = new RetirementQueue(memory);
         wordCount = memory.createScalar();
     }
@@ -43,6 +45,10 @@ public final class SetStore implements OfficeSets {
     /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
     public void setSlotLimit(int slotLimit) {
         wordCount.set(Math.ceilDiv(slotLimit, Long.SIZE));
+    }
+
+    BlockHeap getHeap() {
+        return heap;
     }
 
     int getWordCount() {
@@ -109,7 +115,7 @@ public final class SetStore implements OfficeSets {
     }
 
     /** Returns a set with the members in {@code words}, which the caller must {@link #retainSet retain}. */
-    public int createSet(long[] words) {
+    int createSet(long[] words, BlockAllocator allocator) {
         int memberCount = 0;
         int usedWords = 0;
         for (int index = 0; index < getWordCount(); index++) {
@@ -123,7 +129,7 @@ public final class SetStore implements OfficeSets {
         }
         // A list is slower to decode, so it is used only where it halves the size.
         int length = memberCount <= 2 * usedWords ? -memberCount : usedWords;
-        int block = heap.allocateBlock(getByteCount(length));
+        int block = allocator.allocateBlock(getByteCount(length));
         ByteBuffer chunk = heap.editChunk(block, getByteCount(length));
         int offset = BlockHeap.getOffset(block);
         chunk.putInt(offset, 0);
@@ -157,30 +163,48 @@ public final class SetStore implements OfficeSets {
     /** Drops a reference. A set without references stays readable, but must not be retained again. */
     public void releaseSet(int set) {
         if (set >= FIRST_STORED_SET && heap.addInt(set - FIRST_STORED_SET, 0, -1) == 0) {
-            retired.addItem(set - FIRST_STORED_SET, committedHorizon.getAsLong());
+            retired.addItem(toRetiredItem(set), committedHorizon.getAsLong());
         }
+    }
+
+    /** Retains the elements of {@code newSets} in [start, end), and releases those of {@code oldSets}. */
+    public void replaceReferences(int[] oldSets, int[] newSets, int start, int end) {
+        LongArrayList retiredItems = new LongArrayList();
+        int runEnd = start;
+        while (runEnd < end) {
+            int runStart = runEnd;
+            int oldSet = oldSets[runStart];
+            int newSet = newSets[runStart];
+            while (runEnd < end && oldSets[runEnd] == oldSet && newSets[runEnd] == newSet) {
+                runEnd++;
+            }
+            if (newSet != oldSet && newSet >= FIRST_STORED_SET) {
+                heap.addIntAtomically(newSet - FIRST_STORED_SET, runEnd - runStart);
+            }
+            if (newSet != oldSet
+                    && oldSet >= FIRST_STORED_SET
+                    && heap.addIntAtomically(oldSet - FIRST_STORED_SET, runStart - runEnd) == 0) {
+                retiredItems.add(toRetiredItem(oldSet));
+            }
+        }
+        if (!retiredItems.isEmpty()) {
+            long horizon = committedHorizon.getAsLong();
+            synchronized (retired) {
+                retiredItems.forEach((long item) -> retired.addItem(item, horizon));
+            }
+        }
+    }
+
+    /** Returns the size and the block of a set, so that freeing the block need not read it. */
+    private long toRetiredItem(int set) {
+        int block = set - FIRST_STORED_SET;
+        return ((long) getByteCount(heap.getInt(block, 1)) << 32) | block;
     }
 
     /** Frees the sets that are needed only before {@code horizon}. */
     void reclaimSets(long horizon) {
         reclaimCount++;
-        retired.drainItems(
-                horizon,
-                Long.MAX_VALUE,
-                block -> heap.freeBlock((int) block, getByteCount(heap.getInt((int) block, 1))));
-    }
-
-    public boolean hasEqualMembers(int oldSet, int newSet) {
-        return delta.hasEqualMembers(this, oldSet, newSet);
-    }
-
-    /** Returns whether {@code oldSet} has a member that {@code newSet} lacks. */
-    public boolean hasLostMembers(int oldSet, int newSet) {
-        if (oldSet == EMPTY || newSet == ALL) {
-            return false;
-        }
-        delta.compareSets(this, oldSet, newSet);
-        return oldSet == ALL || delta.hasLosses();
+        retired.drainItems(horizon, Long.MAX_VALUE, item -> reclaimer.freeBlock((int) item, (int) (item >>> 32)));
     }
 
     /** Returns a number that changes before any set id is reused. */

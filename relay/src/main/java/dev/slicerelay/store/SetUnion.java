@@ -5,21 +5,20 @@ import static dev.slicerelay.store.OfficeSets.EMPTY;
 
 import java.util.Arrays;
 
-/** A reusable accumulator of a union of office sets. It decodes no set until it has two distinct inputs. */
+/** Computes unions of office sets and compares sets, for one thread. A union of one distinct input decodes no set. */
 public final class SetUnion {
-    /** Stands for a union that differs from the sets that it was compared with. */
-    public static final int NEW_SET = -1;
 
     private final SetStore sets;
+    private final BlockAllocator allocator;
     private final SetDelta delta = new SetDelta();
     private final long[] words = new long[SetStore.MAX_WORDS];
     private final long[] comparedWords = new long[SetStore.MAX_WORDS];
     private int firstSet = EMPTY;
     private boolean isDecoded;
 
-    /** Creates an accumulator for one thread. */
-    public SetUnion(SetStore sets) {
+    SetUnion(SetStore sets) {
         this.sets = sets;
+        allocator = sets.getHeap().createAllocator();
     }
 
     public void addSet(int set) {
@@ -45,28 +44,30 @@ public final class SetUnion {
      * caller must retain any other result.
      */
     public int finishUnion(int currentSet) {
-        int set = finishWithoutAllocation(currentSet);
-        return set == NEW_SET ? sets.createSet(words) : set;
-    }
-
-    /** Returns the members of the union that was last finished as {@link #NEW_SET}. */
-    public long[] copyMembers() {
-        return Arrays.copyOf(words, sets.getWordCount());
-    }
-
-    /** As {@link #finishUnion}, but returns {@link #NEW_SET} instead of writing to the store. */
-    public int finishWithoutAllocation(int currentSet) {
         int candidate = firstSet;
         boolean isCandidateExact = !isDecoded || candidate == ALL;
         firstSet = EMPTY;
         isDecoded = false;
         if (isCandidateExact) {
-            return delta.hasEqualMembers(sets, currentSet, candidate) ? currentSet : candidate;
+            return hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
         }
         if (matchesWords(currentSet)) {
             return currentSet;
         }
-        return matchesWords(candidate) ? candidate : NEW_SET;
+        return matchesWords(candidate) ? candidate : sets.createSet(words, allocator);
+    }
+
+    public boolean hasEqualMembers(int oldSet, int newSet) {
+        return delta.hasEqualMembers(sets, oldSet, newSet);
+    }
+
+    /** Returns whether {@code oldSet} has a member that {@code newSet} lacks. A negative id counts as the empty set. */
+    public boolean hasLostMembers(int oldSet, int newSet) {
+        if (oldSet <= EMPTY || newSet == ALL) {
+            return false;
+        }
+        delta.compareSets(sets, oldSet, newSet);
+        return oldSet == ALL || delta.hasLosses();
     }
 
     private boolean matchesWords(int set) {

@@ -18,11 +18,13 @@ final class SlotCounters {
     private static final int HEADER_BYTES = 16;
 
     private final BlockHeap heap;
+    private final BlockAllocator allocator;
     private final SetStore sets;
     private final SetDelta delta = new SetDelta();
     private final long[] carries = new long[SetStore.MAX_WORDS];
 
-    SlotCounters(BlockHeap heap, SetStore sets) {
+    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets) {
+        this.allocator = allocator;
         this.heap = heap;
         this.sets = sets;
     }
@@ -30,7 +32,7 @@ final class SlotCounters {
     /** Returns the block of an empty multiset. */
     int createBlock(int planeCount) {
         int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
-        int block = heap.allocateBlock(byteCount);
+        int block = allocator.allocateBlock(byteCount);
         MemorySegment.ofBuffer(heap.editChunk(block, byteCount))
                 .asSlice(BlockHeap.getOffset(block), byteCount)
                 .fill((byte) 0);
@@ -43,7 +45,7 @@ final class SlotCounters {
     int replaceSet(int block, int removedSet, int addedSet) {
         int growth = Boolean.compare(addedSet != SetMultisets.NO_SET, removedSet != SetMultisets.NO_SET);
         if (growth != 0 && heap.addInt(block, SET_COUNT, growth) == 0) {
-            heap.freeBlock(block, getByteCount(block));
+            allocator.freeBlock(block, getByteCount(block));
             return 0;
         }
         int allGrowth = Boolean.compare(addedSet == OfficeSets.ALL, removedSet == OfficeSets.ALL);
@@ -52,27 +54,6 @@ final class SlotCounters {
         }
         delta.compareSets(sets, removedSet, addedSet);
         return delta.hasChanges() ? applyDelta(block) : block;
-    }
-
-    /** Returns whether replacing one set by another fits in the block: it has every slot, and no counter overflows. */
-    boolean fitsReplacement(int block, int removedSet, int addedSet) {
-        int wordCount = sets.getWordCount();
-        if (heap.getInt(block, WORD_COUNT) < wordCount) {
-            return false;
-        }
-        delta.compareSets(sets, removedSet, addedSet);
-        ByteBuffer chunk = heap.getChunk(block);
-        int planeCount = -heap.getInt(block, PLANE_COUNT);
-        for (int index = 0; index < wordCount; index++) {
-            long overflowing = delta.changedWords[index] & ~delta.oldWords[index];
-            for (int plane = planeCount - 1; plane >= 0 && overflowing != 0; plane--) {
-                overflowing &= chunk.getLong(getPlaneOffset(block, plane, wordCount) + index * Long.BYTES);
-            }
-            if (overflowing != 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Increments the gained slots and decrements the lost ones in one ripple-carry pass. */
@@ -134,7 +115,7 @@ final class SlotCounters {
                             getPlaneOffset(oldBlock, plane, oldWordCount),
                             oldWordCount * Long.BYTES);
         }
-        heap.freeBlock(oldBlock, getByteCount(oldBlock));
+        allocator.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;
     }
 

@@ -32,9 +32,7 @@ public final class Storage implements AutoCloseable {
     private final long definitionId;
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory, () -> getPosition().horizon());
-    private final SetMultisets multisets = new SetMultisets(memory, sets);
-    private final SetUnion union = new SetUnion(sets);
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final WorkerPool workers = new WorkerPool(memory, sets);
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
     private final List<KeyIndex> indexes = new ArrayList<>();
@@ -111,6 +109,7 @@ public final class Storage implements AutoCloseable {
 
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
     public CompletableFuture<Position> startCheckpoint(Consumer<ByteWriter> stateWriter) {
+        workers.flushAllocators();
         ByteWriter state = new ByteWriter();
         LongStream.of(definitionId, position.epoch(), position.horizon(), position.createdMicros())
                 .forEach(state::writeFixedLong);
@@ -145,6 +144,7 @@ public final class Storage implements AutoCloseable {
             compactedSegments.add(segment);
         });
         log.flushBuffer();
+        log.closeLoadAppenders();
         position = newPosition;
     }
 
@@ -196,18 +196,18 @@ public final class Storage implements AutoCloseable {
         return sets;
     }
 
-    public SetMultisets getMultisets() {
-        return multisets;
+    public WorkerPool getWorkers() {
+        return workers;
     }
 
     /** Returns the writer thread's prefetcher. */
     public Prefetcher getPrefetcher() {
-        return prefetcher;
+        return workers.getWriter().prefetcher();
     }
 
     /** Returns the writer thread's accumulator. */
     public SetUnion getUnion() {
-        return union;
+        return workers.getWriter().union();
     }
 
     @Override
@@ -215,8 +215,6 @@ public final class Storage implements AutoCloseable {
         checkpointer.close();
         try (memory) {
             log.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot close the image log in " + directory, e);
         }
     }
 }

@@ -128,7 +128,7 @@ class MirrorDamageTest {
     void failedImageWriteStopsTheWriterAndKeepsTheCheckpoint() throws IOException {
         Map<RowKey, byte[]> savedRows = database.copyRows();
         try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            Files.createDirectory(directory.resolve("images-2"));
+            Files.createDirectory(directory.resolve("images-3"));
             assertThatThrownBy(() -> runTransaction(mirror)).isInstanceOf(UncheckedIOException.class);
             assertThatThrownBy(() -> mirror.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
             assertThatThrownBy(() -> mirror.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);

@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SetMultisetsTest {
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory, () -> 0);
-    private final SetMultisets multisets = new SetMultisets(memory, sets);
+    private final SetMultisets multisets = new SetMultisets(new BlockHeap(memory), sets);
+    private final BlockAllocator allocator = sets.getHeap().createAllocator();
     private final SetUnion union = new SetUnion(sets);
 
     @AfterEach
@@ -77,7 +78,7 @@ class SetMultisetsTest {
         BitSet slots = new BitSet();
         random.ints(random.nextInt(random.nextInt(8) == 0 ? 200 : 4), 0, slotLimit)
                 .forEach(slots::set);
-        int set = sets.createSet(Arrays.copyOf(slots.toLongArray(), SetStore.MAX_WORDS));
+        int set = sets.createSet(Arrays.copyOf(slots.toLongArray(), SetStore.MAX_WORDS), allocator);
         assertThat(slots.stream())
                 .allMatch(slot ->
                         sets.containsOffice(set, slot) && sets.containsOffice(set, slot + 1) == slots.get(slot + 1));
