@@ -1,18 +1,20 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.MalformedDataException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * A question about a set of rows. The top {@code n} bits of a key's hash are its bucket at depth {@code n}.
  *
  * @param scopes answered in order
+ * @param expectsDifferences whether later queries about the same tables are likely, so that caching their hashes pays off
  */
-public record InventoryQuery(List<Scope> scopes) {
+public record InventoryQuery(List<Scope> scopes, boolean expectsDifferences) {
     /** The {@link Scope#splitBits} value that asks for each row's key and hash. */
     public static final int LIST_KEYS = -1;
 
-    public static final int MAX_DEPTH = 30;
+    public static final int MAX_DEPTH = 20;
 
     /** The largest number of digests that one scope may ask for. */
     public static final int MAX_DIGEST_COUNT = 1 << 17;
@@ -23,14 +25,21 @@ public record InventoryQuery(List<Scope> scopes) {
      * @param buckets ascending bucket numbers at {@code depth}
      * @param splitBits asks for 2^splitBits digests for each bucket, or is {@link #LIST_KEYS}
      */
+    @SuppressWarnings("ArrayRecordComponent")
     public record Scope(int table, int depth, int[] buckets, int splitBits) {
         public Scope {
             if (splitBits < LIST_KEYS
                     || depth + splitBits > MAX_DEPTH
-                    || ((long) buckets.length << Math.max(0, splitBits)) > MAX_DIGEST_COUNT) {
-                throw new MalformedDataException("inventory scope is too large: depth " + depth + ", " + buckets.length
-                        + " buckets, splitBits " + splitBits);
+                    || ((long) buckets.length << Math.max(0, splitBits)) > MAX_DIGEST_COUNT
+                    || Arrays.stream(buckets).anyMatch(bucket -> bucket >>> depth != 0)) {
+                throw new MalformedDataException("inventory scope is out of range: depth " + depth + ", "
+                        + buckets.length + " buckets, splitBits " + splitBits);
             }
+        }
+
+        /** Returns the scope that asks for one digest of all rows of {@code table}. */
+        public static Scope forTable(int table) {
+            return new Scope(table, 0, new int[] {0}, 0);
         }
     }
 }

@@ -1,24 +1,36 @@
 package dev.slicerelay.protocol;
 
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Answers an {@link InventoryQuery}. Offices, relays and the source are all compared through this one computation.
+ * Answers the {@link InventoryQuery queries} of one inspection. Offices and the source are both compared through this one
+ * computation. Not thread-safe.
  *
  * <p>The answer is a byte stream, cut into pages. A digest scope contributes a row count and a sum of row hashes for each
  * sub-bucket. A key scope contributes a key and a row hash for each row, and then an empty key.
+ *
+ * <p>A scan for a query that expects differences caches each row's bucket, hash and key, so the table is not read again.
  */
-public final class InventoryScanner {
+public final class InventoryScanner implements AutoCloseable {
     private static final int PAGE_BYTES = 32 * 1024;
+    private static final byte[] NO_KEY = new byte[0];
 
     private final Schema schema;
     private final RowSource rows;
-    private final PageConsumer pages;
+    private final SpillBuffer cache;
+    private final Map<Integer, List<SpillBuffer.Handle>> cachedBlocksByTable = new HashMap<>();
     private final ByteWriter output = new ByteWriter();
 
     /** Receives the pages of an answer. */
@@ -27,22 +39,17 @@ public final class InventoryScanner {
         void accept(byte[] data, boolean last);
     }
 
-    private InventoryScanner(Schema schema, RowSource rows, PageConsumer pages) {
-        this.schema = schema;
-        this.rows = rows;
-        this.pages = pages;
+    /** Receives a row's bucket at {@link InventoryQuery#MAX_DEPTH}, its hash and its key. */
+    @FunctionalInterface
+    private interface EntryConsumer {
+        void accept(int bucket, long rowHash, byte[] key);
     }
 
-    public static void answerQuery(Schema schema, RowSource rows, InventoryQuery query, PageConsumer pages) {
-        InventoryScanner scanner = new InventoryScanner(schema, rows, pages);
-        for (InventoryQuery.Scope scope : query.scopes()) {
-            if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
-                scanner.writeKeys(scope);
-            } else {
-                scanner.writeDigests(scope);
-            }
-        }
-        pages.accept(scanner.output.toByteArray(), true);
+    /** Takes ownership of {@code cache}. */
+    public InventoryScanner(Schema schema, RowSource rows, SpillBuffer cache) {
+        this.schema = schema;
+        this.rows = rows;
+        this.cache = cache;
     }
 
     /** Returns the bucket at {@code depth} of {@code row}, which has all columns of {@code table}. */
@@ -51,46 +58,114 @@ public final class InventoryScanner {
             return 0;
         }
         long hash = 0;
-        for (int column : table.keyColumns()) {
-            hash = row.addToHash(hash, column);
+        for (int index = 0; index < table.keyColumns().size(); index++) {
+            hash = row.addToHash(hash, table.keyColumns().get(index));
         }
         return (int) (hash >>> (Long.SIZE - depth));
     }
 
-    private void writeKeys(InventoryQuery.Scope scope) {
-        Table table = schema.getTable(scope.table());
-        rows.scanTable(scope.table(), row -> {
-            if (Arrays.binarySearch(scope.buckets(), computeBucket(table, row, scope.depth())) >= 0) {
-                output.writeBytes(RowWriter.encodeKey(table, row));
-                output.writeFixedLong(row.computeHash());
-                flushFullPage();
+    public void answerQuery(InventoryQuery query, PageConsumer pages) {
+        output.clear();
+        for (InventoryQuery.Scope scope : query.scopes()) {
+            if (query.expectsDifferences()) {
+                cachedBlocksByTable.computeIfAbsent(scope.table(), this::cacheTable);
+            }
+            if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
+                writeKeys(scope, pages);
+            } else {
+                writeDigests(scope, pages);
+            }
+        }
+        pages.accept(output.toByteArray(), true);
+    }
+
+    /** Returns the concatenated pages of the answer to {@code query}. */
+    public byte[] computeAnswer(InventoryQuery query) {
+        ByteWriter answer = new ByteWriter();
+        answerQuery(query, (page, _) -> answer.writeRaw(page, 0, page.length));
+        return answer.toByteArray();
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+
+    private void writeKeys(InventoryQuery.Scope scope, PageConsumer pages) {
+        BitSet buckets = new BitSet();
+        Arrays.stream(scope.buckets()).forEach(buckets::set);
+        int shift = InventoryQuery.MAX_DEPTH - scope.depth();
+        scanEntries(scope.table(), true, (bucket, rowHash, key) -> {
+            if (buckets.get(bucket >>> shift)) {
+                output.writeBytes(key);
+                output.writeFixedLong(rowHash);
+                flushFullPage(pages);
             }
         });
         output.writeVarint(0);
     }
 
-    private void writeDigests(InventoryQuery.Scope scope) {
-        Table table = schema.getTable(scope.table());
+    private void writeDigests(InventoryQuery.Scope scope, PageConsumer pages) {
         int splitBits = scope.splitBits();
+        int shift = InventoryQuery.MAX_DEPTH - scope.depth() - splitBits;
         int[] counts = new int[scope.buckets().length << splitBits];
         long[] sums = new long[counts.length];
-        rows.scanTable(scope.table(), row -> {
-            int bucket = computeBucket(table, row, scope.depth() + splitBits);
-            int parentIndex = Arrays.binarySearch(scope.buckets(), bucket >>> splitBits);
+        scanEntries(scope.table(), false, (bucket, rowHash, _) -> {
+            int parentIndex = Arrays.binarySearch(scope.buckets(), bucket >>> (shift + splitBits));
             if (parentIndex >= 0) {
-                int index = (parentIndex << splitBits) | (bucket & ((1 << splitBits) - 1));
+                int index = (parentIndex << splitBits) | ((bucket >>> shift) & ((1 << splitBits) - 1));
                 counts[index]++;
-                sums[index] += row.computeHash();
+                sums[index] += rowHash;
             }
         });
         for (int index = 0; index < counts.length; index++) {
             output.writeVarint(counts[index]);
             output.writeFixedLong(sums[index]);
-            flushFullPage();
+            flushFullPage(pages);
         }
     }
 
-    private void flushFullPage() {
+    private List<SpillBuffer.Handle> cacheTable(int table) {
+        List<SpillBuffer.Handle> blocks = new ArrayList<>();
+        ByteWriter block = new ByteWriter();
+        scanRows(table, true, (bucket, rowHash, key) -> {
+            block.writeVarint(bucket);
+            block.writeFixedLong(rowHash);
+            block.writeBytes(key);
+            if (block.size() >= PAGE_BYTES) {
+                blocks.add(cache.writeBytes(block.toByteArray()));
+                block.clear();
+            }
+        });
+        blocks.add(cache.writeBytes(block.toByteArray()));
+        return blocks;
+    }
+
+    private void scanEntries(int table, boolean needsKeys, EntryConsumer consumer) {
+        List<SpillBuffer.Handle> blocks = cachedBlocksByTable.get(table);
+        if (blocks == null) {
+            scanRows(table, needsKeys, consumer);
+            return;
+        }
+        for (SpillBuffer.Handle block : blocks) {
+            ByteReader input = new ByteReader(cache.readBytes(block));
+            while (input.hasRemaining()) {
+                consumer.accept((int) input.readVarint(), input.readFixedLong(), input.readBytes());
+            }
+        }
+    }
+
+    private void scanRows(int tableIndex, boolean needsKeys, EntryConsumer consumer) {
+        Table table = schema.getTable(tableIndex);
+        rows.scanTable(
+                tableIndex,
+                row -> consumer.accept(
+                        computeBucket(table, row, InventoryQuery.MAX_DEPTH),
+                        row.computeHash(),
+                        needsKeys ? RowWriter.encodeKey(table, row) : NO_KEY));
+    }
+
+    private void flushFullPage(PageConsumer pages) {
         if (output.size() >= PAGE_BYTES) {
             pages.accept(output.toByteArray(), false);
             output.clear();

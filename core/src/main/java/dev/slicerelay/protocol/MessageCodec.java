@@ -75,7 +75,12 @@ public final class MessageCodec {
             case RetryParked _ -> writeFields(output, 14);
             case NewToken m -> writeFields(output, 15, m.token());
             case InventoryRequest m ->
-                writeFields(output, 16, m.inspectionId(), m.query().scopes());
+                writeFields(
+                        output,
+                        16,
+                        m.inspectionId(),
+                        m.query().scopes(),
+                        m.query().expectsDifferences());
             case InventoryPage m -> writeFields(output, 17, m.inspectionId(), m.data(), m.last());
             case EndInspection m -> writeFields(output, 18, m.inspectionId());
         }
@@ -147,7 +152,9 @@ public final class MessageCodec {
             case 14 -> new RetryParked();
             case 15 -> new NewToken(input.readString());
             case 16 ->
-                new InventoryRequest(input.readVarint(), new InventoryQuery(input.readList(() -> readScope(input))));
+                new InventoryRequest(
+                        input.readVarint(),
+                        new InventoryQuery(input.readList(() -> readScope(input)), input.readBoolean()));
             case 17 -> new InventoryPage(input.readVarint(), input.readBytes(), input.readBoolean());
             case 18 -> new EndInspection(input.readVarint());
             default -> throw new MalformedDataException("unknown message type " + type);

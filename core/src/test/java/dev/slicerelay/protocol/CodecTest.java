@@ -134,8 +134,9 @@ class CodecTest {
                 "reason",
                 "product(1)",
                 ExceptionEntry.Effect.OUTDATED);
-        InventoryQuery query =
-                new InventoryQuery(List.of(new InventoryQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))));
+        InventoryQuery query = new InventoryQuery(
+                List.of(new InventoryQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))),
+                random.nextBoolean());
         return List.of(
                 new Message.Hello(
                         "Zürich 1", generateBytes(random), report, generateLong(random), generateLong(random), 7),

@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
@@ -13,16 +14,22 @@ import java.util.function.Consumer;
 /** One inspection: a read snapshot whose queries run on an executor while deliveries continue. */
 final class Inspector {
     private final long inspectionId;
-    private final Schema schema;
+    private final InventoryScanner scanner;
     private final OfficeDatabase.Inspection snapshot;
     private final Executor executor;
     private final RelayLink link;
 
     private volatile boolean cancelled;
 
-    Inspector(long inspectionId, Schema schema, OfficeDatabase database, Executor executor, RelayLink link) {
+    Inspector(
+            long inspectionId,
+            Schema schema,
+            OfficeDatabase database,
+            SpillBuffer cache,
+            Executor executor,
+            RelayLink link) {
         this.inspectionId = inspectionId;
-        this.schema = schema;
+        this.scanner = new InventoryScanner(schema, this::scanTable, cache);
         this.snapshot = database.openInspection(schema);
         this.executor = executor;
         this.link = link;
@@ -36,7 +43,7 @@ final class Inspector {
     void submitQuery(InventoryQuery query, Consumer<Throwable> failureHandler) {
         executor.execute(() -> {
             try {
-                InventoryScanner.answerQuery(schema, this::scanTable, query, this::sendPage);
+                scanner.answerQuery(query, this::sendPage);
             } catch (RuntimeException | OutOfMemoryError e) {
                 if (!cancelled) {
                     failureHandler.accept(e);
@@ -49,7 +56,10 @@ final class Inspector {
     /** Cancels the queries and releases the snapshot. */
     void close() {
         cancelled = true;
-        executor.execute(snapshot::close);
+        executor.execute(() -> {
+            snapshot.close();
+            scanner.close();
+        });
     }
 
     private void scanTable(int table, Consumer<Row> consumer) {

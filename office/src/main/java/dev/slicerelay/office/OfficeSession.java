@@ -32,6 +32,7 @@ public final class OfficeSession implements AutoCloseable {
     private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
 
     private final OfficeDatabase database;
+    private final Spool spool;
     private final DeliveryReceiver receiver;
     private final Environment environment;
     private final Listener listener;
@@ -87,6 +88,7 @@ public final class OfficeSession implements AutoCloseable {
 
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
+        this.spool = spool;
         receiver = new DeliveryReceiver(database, spool, environment);
         this.environment = environment;
         this.listener = listener;
@@ -252,6 +254,7 @@ public final class OfficeSession implements AutoCloseable {
                     request.inspectionId(),
                     connection.schema(),
                     database,
+                    spool.createSpillBuffer(),
                     environment.inspectionExecutor(),
                     connection.link());
         }

@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.nio.file.Path;
@@ -30,6 +31,11 @@ public final class Spool implements Iterable<Chunk> {
     public Spool(Path directory, long memoryLimitBytes) {
         this.directory = directory;
         this.memoryLimitBytes = memoryLimitBytes;
+    }
+
+    /** Creates a separate buffer with this spool's directory and memory limit. */
+    SpillBuffer createSpillBuffer() {
+        return new SpillBuffer(directory, memoryLimitBytes);
     }
 
     void addChunk(Chunk chunk) {

@@ -48,8 +48,7 @@ class OfficeSessionTest {
     private static final int SPOOL_MEMORY_BYTES = 1024;
     private static final Message.Chunk LARGE_INSERTS =
             new Message.Chunk(0, Operation.INSERT, null, 1, new byte[SPOOL_MEMORY_BYTES]);
-    private static final InventoryQuery QUERY =
-            new InventoryQuery(List.of(new InventoryQuery.Scope(0, 0, new int[1], 0)));
+    private static final InventoryQuery QUERY = new InventoryQuery(List.of(InventoryQuery.Scope.forTable(0)), false);
 
     @TempDir
     static Path spoolDirectory;

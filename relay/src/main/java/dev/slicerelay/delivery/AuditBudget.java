@@ -1,5 +1,8 @@
 package dev.slicerelay.delivery;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** Spaces out the background audits of all offices, so that they take a small share of one core. Thread-safe. */
@@ -10,6 +13,7 @@ final class AuditBudget {
     private static final int REQUESTED_DUTY_DIVISOR = 5;
 
     private final LongSupplier nanoClock;
+    private final Map<String, AtomicLong> lastAuditNanosByOffice = new HashMap<>();
     private long storedRowCount;
     private long nextRoutineNanos;
     private long nextRequestedNanos;
@@ -22,6 +26,11 @@ final class AuditBudget {
 
     synchronized void setStoredRowCount(long rowCount) {
         storedRowCount = rowCount;
+    }
+
+    /** Returns the time of the office's last complete audit, or of its first connection. Its sessions share and update it. */
+    synchronized AtomicLong getLastAuditNanos(String officeId) {
+        return lastAuditNanosByOffice.computeIfAbsent(officeId, _ -> new AtomicLong(nanoClock.getAsLong()));
     }
 
     /** Returns whether an audit may start now. Audits that offices request have a budget of their own. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,17 +37,23 @@ final class Auditor {
     private final Ledger ledger;
     private final String officeId;
     private final Supplier<OfficeReport> latestReport;
+    private final AtomicLong lastAuditNanos;
     private final List<Request> queuedRequests = new ArrayList<>();
     private final List<Request> activeRequests = new ArrayList<>();
     private @Nullable Audit audit;
     private @Nullable AuditResult unrepairedResult;
     private CompletableFuture<?> runningTask = CompletableFuture.completedFuture(null);
-    private long lastAuditNanos;
+    private long lastQueryNanos;
     private long repairedRowCount;
 
     private record Request(boolean repair, CompletableFuture<AuditResult> result) {}
 
-    private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {}
+    private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {
+        void close() {
+            comparison.close();
+            view.close();
+        }
+    }
 
     Auditor(
             DeliveryRuntime runtime,
@@ -65,7 +72,7 @@ final class Auditor {
         this.ledger = ledger;
         this.officeId = officeId;
         this.latestReport = latestReport;
-        lastAuditNanos = runtime.getNanos();
+        lastAuditNanos = budget.getLastAuditNanos(officeId);
     }
 
     long getRepairedRowCount() {
@@ -78,7 +85,7 @@ final class Auditor {
     }
 
     long getStalledNanos() {
-        return audit == null ? 0 : runtime.getNanos() - lastAuditNanos;
+        return audit == null ? 0 : runtime.getNanos() - lastQueryNanos;
     }
 
     /** Queues an operator's audit. With {@code repair}, {@code result} completes once the office has applied the repair. */
@@ -94,7 +101,11 @@ final class Auditor {
         SliceView view = ledger.findView(horizon, slot);
         if (view != null) {
             DifferenceReport report = new DifferenceReport(view);
-            audit = new Audit(view, new Comparison(view, report), report, new Inspection(link, runtime.createId()));
+            audit = new Audit(
+                    view,
+                    ledger.startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), report),
+                    report,
+                    new Inspection(link, runtime.createId()));
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
             continueAudit(audit);
@@ -120,14 +131,14 @@ final class Auditor {
         Audit current = audit;
         if (current != null) {
             audit = null;
-            runningTask = runningTask.whenComplete((_, _) -> current.view().close());
+            runningTask = runningTask.whenComplete((_, _) -> current.close());
             queuedRequests.addAll(activeRequests);
             activeRequests.clear();
         }
     }
 
     void onReconciled() {
-        lastAuditNanos = runtime.getNanos();
+        lastAuditNanos.set(runtime.getNanos());
         if (unrepairedResult != null) {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
             completeRequests(unrepairedResult);
@@ -145,19 +156,20 @@ final class Auditor {
     private boolean reserveBackgroundAudit() {
         OfficeReport report = latestReport.get();
         long interval = Math.max(minInterval.toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
-        long elapsed = runtime.getNanos() - lastAuditNanos;
+        long elapsed = runtime.getNanos() - lastAuditNanos.get();
         return elapsed >= (report.auditRequested() ? interval / REQUESTED_FREQUENCY_FACTOR : interval)
                 && budget.tryReserve(report.auditRequested(), report.rowCount());
     }
 
     private void continueAudit(Audit current) {
-        lastAuditNanos = runtime.getNanos();
+        lastQueryNanos = runtime.getNanos();
         if (!current.comparison().isComplete()) {
             current.inspection().sendQuery(current.comparison().getQuery());
             return;
         }
         audit = null;
-        current.view().close();
+        current.close();
+        lastAuditNanos.set(lastQueryNanos);
         DifferenceReport report = current.report();
         AuditResult result = new AuditResult(current.comparison().getRemoteRowCount(), report);
         // An operator's audit clears the office's request like any other, so it must lead to a repair too.

@@ -50,7 +50,7 @@ final class Reconciliation implements AutoCloseable {
 
     InventoryQuery getQuery() {
         return comparison == null
-                ? Comparison.createFirstQuery(generation.ledger().getSchema())
+                ? Comparison.createFirstQuery(generation.ledger().getSchema(), true)
                 : comparison.getQuery();
     }
 
@@ -59,7 +59,7 @@ final class Reconciliation implements AutoCloseable {
     Plan processAnswer(byte[] answer) {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
-            comparison = new Comparison(view, builder);
+            comparison = generation.ledger().startComparison(view, getQuery(), builder);
         }
         comparison.processAnswer(answer);
         return comparison.isComplete() ? builder.buildPlan(view) : null;
@@ -68,6 +68,9 @@ final class Reconciliation implements AutoCloseable {
     @Override
     public void close() {
         builder.close();
+        if (comparison != null) {
+            comparison.close();
+        }
         if (view != null) {
             view.close();
         }

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.store.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -174,6 +178,25 @@ public final class Ledger {
 
     public PlanBuilder createPlanBuilder() {
         return new PlanBuilder(directory, options);
+    }
+
+    /** Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it. */
+    public Comparison startComparison(SliceView view, InventoryQuery firstQuery, DifferenceSink sink) {
+        return new Comparison(view, firstQuery, sink, createSpillBuffer());
+    }
+
+    /** Compares {@code view} with rows that this process can read. */
+    public void compareRows(SliceView view, RowSource rows, DifferenceSink sink) {
+        try (Comparison comparison = startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), sink);
+                InventoryScanner scanner = new InventoryScanner(view.getSchema(), rows, createSpillBuffer())) {
+            while (!comparison.isComplete()) {
+                comparison.processAnswer(scanner.computeAnswer(comparison.getQuery()));
+            }
+        }
+    }
+
+    private SpillBuffer createSpillBuffer() {
+        return new SpillBuffer(directory, options.planHeapBytes());
     }
 
     public Plan planRecentChanges(RecentChanges changes) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.io.ChecksummedBlocks;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import java.io.IOException;

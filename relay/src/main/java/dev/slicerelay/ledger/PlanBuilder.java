@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;

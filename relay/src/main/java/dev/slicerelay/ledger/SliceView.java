@@ -5,14 +5,13 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.RowSource;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * for this office into an overlay. A row's state at the horizon is its overlay entry, or else its current state. The
  * writer pays nothing for a view, and the overlay grows only with this office's changes while the view is open.
  */
-public final class SliceView implements RowSource, AutoCloseable {
+public final class SliceView implements AutoCloseable {
     private static final int ROWS_PER_LOCK = 1 << 16;
 
     private final Slices slices;
@@ -34,6 +33,12 @@ public final class SliceView implements RowSource, AutoCloseable {
     private Batch lastOverlaidBatch;
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
+
+    /** Receives a row id, the address of its version, and a cursor over that version. */
+    @FunctionalInterface
+    interface ImageConsumer {
+        void accept(int row, long address, Row values);
+    }
 
     SliceView(Slices slices, Lock readLock, BatchWindow.Pin pin, int slot) {
         this.slices = slices;
@@ -63,13 +68,30 @@ public final class SliceView implements RowSource, AutoCloseable {
         return pin;
     }
 
-    @Override
-    public void scanTable(int table, Consumer<Row> consumer) {
+    /** Visits all of the slice's rows of {@code table} with their values. */
+    void scanImages(int table, ImageConsumer consumer) {
         RowReader reader = new RowReader(getSchema().getTable(table).columns());
-        scanRows(
-                table,
-                -1,
-                (_, address) -> consumer.accept(reader.wrap(getImages().readImage(address))));
+        IntArrayList rows = new IntArrayList();
+        LongArrayList addresses = new LongArrayList();
+        // One office's rows are scattered over the image log, so their cache misses are overlapped.
+        Runnable flushGroup = () -> {
+            getImages().prefetchImages(addresses.toLongArray());
+            for (int index = 0; index < rows.size(); index++) {
+                long address = addresses.getLong(index);
+                consumer.accept(
+                        rows.getInt(index), address, reader.wrap(getImages().readImage(address)));
+            }
+            rows.clear();
+            addresses.clear();
+        };
+        scanRows(table, -1, (row, address) -> {
+            rows.add(row);
+            addresses.add(address);
+            if (rows.size() == Prefetcher.GROUP_SIZE) {
+                flushGroup.run();
+            }
+        });
+        flushGroup.run();
     }
 
     /** Visits the slice's rows of {@code table}. It may skip those whose version is from {@code changedAfter} or earlier. */

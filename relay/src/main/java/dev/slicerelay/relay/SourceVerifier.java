@@ -1,7 +1,6 @@
 package dev.slicerelay.relay;
 
 import dev.slicerelay.capture.PinnedHorizon;
-import dev.slicerelay.ledger.Comparison;
 import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.SliceView;
@@ -46,7 +45,7 @@ final class SourceVerifier {
                         + " was created or deleted, during the verification; retry");
             }
             DifferenceReport report = new DifferenceReport(view);
-            Comparison.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
+            ledger.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
             return report;
         }
     }

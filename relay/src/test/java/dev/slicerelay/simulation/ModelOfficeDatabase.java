@@ -45,12 +45,17 @@ final class ModelOfficeDatabase implements OfficeDatabase {
 
     /** Writes or, with a null {@code image}, deletes a row as a local program would. The office may not notice. */
     void editRow(RowKey key, byte @Nullable [] image) {
+        editRowUnnoticed(key, image);
+        isAuditRequested |= !environment.hasRoutineAudits || environment.random.nextBoolean();
+    }
+
+    /** As {@link #editRow}, without a request for an audit. */
+    void editRowUnnoticed(RowKey key, byte @Nullable [] image) {
         Map<RowKey, byte[]> rows = new LinkedHashMap<>(state.rows());
         rows.compute(key, (_, _) -> image);
         Set<RowKey> editedKeys = new HashSet<>(state.editedKeys());
         editedKeys.add(key);
         state = new OfficeState(state.position(), state.schema(), rows, editedKeys);
-        isAuditRequested |= !environment.hasRoutineAudits || environment.random.nextBoolean();
         wasEverEdited = true;
     }
 

@@ -1,6 +1,5 @@
-package dev.slicerelay.ledger;
+package dev.slicerelay.io;
 
-import dev.slicerelay.io.FileOperations;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,13 +9,13 @@ import java.nio.channels.FileChannel;
 import java.util.Arrays;
 
 /** Byte ranges in a file, each followed by its CRC-32C. */
-final class ChecksummedBlocks {
-    static final int CHECKSUM_BYTES = Integer.BYTES;
+public final class ChecksummedBlocks {
+    public static final int CHECKSUM_BYTES = Integer.BYTES;
 
     private ChecksummedBlocks() {}
 
     /** Appends the first {@code length} bytes of {@code data} and returns their file offset. */
-    static long appendBlock(FileChannel file, byte[] data, int length) throws IOException {
+    public static long appendBlock(FileChannel file, byte[] data, int length) throws IOException {
         long offset = file.size();
         ByteBuffer block = ByteBuffer.allocate(length + CHECKSUM_BYTES)
                 .put(data, 0, length)
@@ -25,7 +24,7 @@ final class ChecksummedBlocks {
         return offset;
     }
 
-    static byte[] readBlock(FileChannel file, long offset, int length) throws IOException {
+    public static byte[] readBlock(FileChannel file, long offset, int length) throws IOException {
         if (offset < 0) {
             throw new EOFException("file of " + file.size() + " bytes is truncated");
         }

@@ -1,0 +1,211 @@
+package dev.slicerelay.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.InventoryQuery.Scope;
+import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.store.RowImages;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one table of a {@link SliceView} with a remote one, in one scan of the view if they are equal and two otherwise.
+ *
+ * <p>It descends a tree of key hash buckets: the whole table, up to 2^{@value #MIDDLE_DEPTH} buckets, and leaves of at least
+ * {@value #LEAF_ROW_COUNT} rows on average. The remote row count sets the depth of the leaves, so the first scan computes
+ * their digests, whose sums are those of the other levels. The second scan finds the rows of the differing leaves, which
+ * are compared by key. A table that is empty on the remote side needs no further question.
+ */
+final class TableComparison {
+    private static final int LEAF_ROW_COUNT = 8;
+    private static final int MIDDLE_DEPTH = 10;
+    private static final int ALWAYS_LISTED_ROW_COUNT = 64;
+
+    private final SliceView view;
+    private final int tableIndex;
+    private final Table table;
+    private final DifferenceSink sink;
+    private final SpillBuffer storage;
+
+    /** The row ids and addresses of each unanswered key scope, by the scope's first bucket. */
+    private final Map<Integer, SpillBuffer.Handle> localRowsByScope = new HashMap<>();
+
+    /** The differing buckets found so far at the current depth. */
+    private final BitSet differentBuckets = new BitSet();
+
+    private long differentRowCount;
+    private int unansweredScopeCount = 1;
+    private SpillBuffer.@Nullable Handle leafDigests;
+    private int leafDepth;
+    private int remoteRowCount;
+
+    /** A scope to ask for, and the estimated number of digests or keys in its answer. */
+    record PendingScope(Scope scope, long entryCount) {}
+
+    TableComparison(SliceView view, int tableIndex, DifferenceSink sink, SpillBuffer storage) {
+        this.view = view;
+        this.tableIndex = tableIndex;
+        this.sink = sink;
+        this.storage = storage;
+        table = view.getSchema().getTable(tableIndex);
+    }
+
+    long getRemoteRowCount() {
+        return remoteRowCount;
+    }
+
+    /** Reads the answer to {@code scope}, which is {@link Scope#forTable} at first, and returns the scopes that follow. */
+    List<PendingScope> processAnswer(Scope scope, ByteReader answer) {
+        if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
+            compareKeys(scope, readKeys(answer));
+            return List.of();
+        }
+        if (leafDigests == null) {
+            compareWholeTable(answer);
+        } else {
+            compareDigests(
+                    scope,
+                    answer,
+                    ByteBuffer.wrap(storage.readBytes(leafDigests)).asLongBuffer());
+        }
+        return --unansweredScopeCount > 0 || differentBuckets.isEmpty()
+                ? List.of()
+                : createScopes(scope.depth() + scope.splitBits());
+    }
+
+    /** A local digest is the sum of the row hashes plus the row count. */
+    private void compareWholeTable(ByteReader answer) {
+        remoteRowCount = answer.readInt(Integer.MAX_VALUE);
+        long remoteDigest = answer.readFixedLong() + remoteRowCount;
+        if (remoteRowCount == 0) {
+            SortedInserts.insertTable(view, tableIndex, sink);
+            return;
+        }
+        int leafCount =
+                Math.clamp(Integer.highestOneBit(remoteRowCount / LEAF_ROW_COUNT), 1, 1 << InventoryQuery.MAX_DEPTH);
+        leafDepth = Integer.numberOfTrailingZeros(leafCount);
+        ByteBuffer bytes = ByteBuffer.allocate(leafCount * Long.BYTES);
+        LongBuffer digests = bytes.asLongBuffer();
+        view.scanImages(tableIndex, (_, _, values) -> {
+            int leaf = InventoryScanner.computeBucket(table, values, leafDepth);
+            digests.put(leaf, digests.get(leaf) + values.computeHash() + 1);
+        });
+        if (sumDigests(digests, 0, 0) != remoteDigest) {
+            leafDigests = storage.writeBytes(bytes.array());
+            differentBuckets.set(0);
+            differentRowCount = remoteRowCount;
+        }
+    }
+
+    private void compareDigests(Scope scope, ByteReader answer, LongBuffer digests) {
+        for (int parent : scope.buckets()) {
+            for (int bucket = parent << scope.splitBits(); bucket < (parent + 1) << scope.splitBits(); bucket++) {
+                int rowCount = answer.readInt(Integer.MAX_VALUE);
+                if (answer.readFixedLong() + rowCount
+                        != sumDigests(digests, scope.depth() + scope.splitBits(), bucket)) {
+                    differentBuckets.set(bucket);
+                    differentRowCount += rowCount;
+                }
+            }
+        }
+    }
+
+    private long sumDigests(LongBuffer digests, int depth, int bucket) {
+        long sum = 0;
+        for (int leaf = bucket << (leafDepth - depth); leaf < (bucket + 1) << (leafDepth - depth); leaf++) {
+            sum += digests.get(leaf);
+        }
+        return sum;
+    }
+
+    /** Returns the questions about the differing buckets, which have {@code depth}. */
+    private List<PendingScope> createScopes(int depth) {
+        int[] buckets = differentBuckets.stream().toArray();
+        boolean listsKeys = depth == leafDepth || differentRowCount <= ALWAYS_LISTED_ROW_COUNT;
+        int splitBits = depth == 0 ? Math.min(leafDepth, MIDDLE_DEPTH) : leafDepth - depth;
+        long entriesPerBucket = listsKeys ? differentRowCount / buckets.length + 1 : 1L << splitBits;
+        int bucketsPerScope = Math.clamp(
+                (listsKeys ? Comparison.MAX_ANSWER_ENTRY_COUNT : InventoryQuery.MAX_DIGEST_COUNT) / entriesPerBucket,
+                1,
+                InventoryQuery.MAX_DIGEST_COUNT);
+        List<Scope> scopes = new ArrayList<>();
+        for (int start = 0; start < buckets.length; start += bucketsPerScope) {
+            int[] part = Arrays.copyOfRange(buckets, start, Math.min(buckets.length, start + bucketsPerScope));
+            scopes.add(new Scope(tableIndex, depth, part, listsKeys ? InventoryQuery.LIST_KEYS : splitBits));
+        }
+        if (listsKeys) {
+            partitionLocalRows(
+                    depth, scopes.stream().mapToInt(scope -> scope.buckets()[0]).toArray());
+        }
+        differentBuckets.clear();
+        differentRowCount = 0;
+        unansweredScopeCount = scopes.size();
+        return scopes.stream()
+                .map(scope -> new PendingScope(scope, scope.buckets().length * entriesPerBucket))
+                .toList();
+    }
+
+    /** Assigns the rows of the differing buckets to the key scopes that start at {@code firstBuckets}. */
+    private void partitionLocalRows(int depth, int[] firstBuckets) {
+        List<ByteWriter> partitions =
+                Stream.generate(ByteWriter::new).limit(firstBuckets.length).toList();
+        view.scanImages(tableIndex, (row, address, values) -> {
+            int bucket = InventoryScanner.computeBucket(table, values, depth);
+            if (differentBuckets.get(bucket)) {
+                int index = Arrays.binarySearch(firstBuckets, bucket);
+                ByteWriter partition = partitions.get(index >= 0 ? index : -index - 2);
+                partition.writeVarint(row);
+                partition.writeVarint(address);
+            }
+        });
+        for (int index = 0; index < firstBuckets.length; index++) {
+            localRowsByScope.put(
+                    firstBuckets[index],
+                    storage.writeBytes(partitions.get(index).toByteArray()));
+        }
+    }
+
+    private Map<ByteBuffer, Long> readKeys(ByteReader answer) {
+        RowReader validator = RowReader.forKeys(table);
+        Map<ByteBuffer, Long> hashes = new LinkedHashMap<>();
+        for (byte[] key = answer.readBytes(); key.length > 0; key = answer.readBytes()) {
+            validator.wrap(key);
+            hashes.put(ByteBuffer.wrap(key), answer.readFixedLong());
+        }
+        return hashes;
+    }
+
+    private void compareKeys(Scope scope, Map<ByteBuffer, Long> remoteHashes) {
+        RowReader reader = new RowReader(table.columns());
+        ByteReader localRows =
+                new ByteReader(storage.readBytes(requireNonNull(localRowsByScope.remove(scope.buckets()[0]))));
+        while (localRows.hasRemaining()) {
+            int row = (int) localRows.readVarint();
+            long address = localRows.readVarint();
+            reader.wrap(view.getImages().readImage(address));
+            Long remoteHash = remoteHashes.remove(ByteBuffer.wrap(RowWriter.encodeKey(table, reader)));
+            if (remoteHash == null) {
+                sink.insertRow(tableIndex, row, address);
+            } else if (remoteHash != reader.computeHash()) {
+                sink.updateRow(tableIndex, row, RowImages.ABSENT, address);
+            }
+        }
+        remoteHashes.keySet().forEach(key -> sink.deleteKey(tableIndex, key.array()));
+    }
+}
