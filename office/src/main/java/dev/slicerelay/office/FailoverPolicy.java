@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import java.util.function.Supplier;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.Hashing;
@@ -48,9 +50,9 @@ final class FailoverPolicy {
     private final Prober prober;
 
     private Cause cause = Cause.NONE;
-    private @Nullable Future<Optional<Endpoint>> probe;
-    private int failedProbeCount;
-    private long nextProbeMillis;
+    private ProbeSchedule otherRelays = new ProbeSchedule(0);
+/** Separate from {@link #otherRelays}, so that the timeouts of a dead relay delay no probe of another. */
+private ProbeSchedule currentRelay = new ProbeSchedule(0);
     private long unreadySinceMillis;
     private long unreadyUntilMillis = Long.MIN_VALUE;
     private long deliveringUntilMillis = Long.MIN_VALUE;
@@ -119,30 +121,22 @@ final class FailoverPolicy {
         boolean failback = newCause == Cause.NOT_PREFERRED;
         if (newCause != cause) {
             cause = newCause;
-            probe = null;
-            failedProbeCount = 0;
-            nextProbeMillis = nowMillis + (failback ? failbackIntervalMillis : 0);
-        }
-        if (cause == Cause.NONE || (failback && nowMillis < cooldownUntilMillis)) {
-            probe = null;
-            return null;
-        }
-        if (probe == null && nowMillis >= nextProbeMillis) {
-            Endpoint sticky = resumable && cause == Cause.SILENT ? current : null;
-            probe = prober.findReadyRelay(listCandidates(), sticky, createProbe(nowMillis), failedProbeCount);
-        }
-        if (probe == null || !probe.isDone() || (failback && !idle)) {
-            return null;
-        }
-        Optional<Endpoint> target = probe.resultNow();
-        probe = null;
-        nextProbeMillis = nowMillis
-                + (failback
-                        ? failbackIntervalMillis
-                        : Backoff.computeDelay(PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS, failedProbeCount));
-        failedProbeCount++;
-        return target.map(relay -> new Move(relay, cause)).orElse(null);
-    }
+            otherRelays = new ProbeSchedule(nowMillis + (failback ? failbackIntervalMillis : 0));
+currentRelay = new ProbeSchedule(nowMillis);
+}
+if (cause == Cause.NONE || (failback && nowMillis < cooldownUntilMillis)) {
+otherRelays.probe = null;
+return null;
+}
+otherRelays.startProbeIfDue(nowMillis, this::listCandidates, resumable && cause == Cause.SILENT ? current : null);
+Optional<Endpoint> target = failback && !idle ? Optional.empty() : otherRelays.takeResult(nowMillis);
+if (target.isEmpty() && cause == Cause.SILENT && otherRelays.failedProbeCount > 0) {
+// A relay that answers a new connection proves that only the old connection is dead.
+currentRelay.startProbeIfDue(nowMillis, () -> List.of(current), null);
+target = currentRelay.takeResult(nowMillis);
+}
+return target.map(relay -> new Move(relay, cause)).orElse(null);
+}
 
     private Cause determineCause(long nowMillis, long silenceMillis, boolean resumable) {
         if (silenceMillis >= SILENCE_THRESHOLD_MILLIS) {
@@ -172,12 +166,38 @@ final class FailoverPolicy {
         if (cause == Cause.NOT_PREFERRED) {
             return relays.subList(0, relays.indexOf(current));
         }
-        List<Endpoint> candidates = new ArrayList<>(relays);
-        candidates.remove(current);
-        if (cause == Cause.SILENT) {
-            // A relay that answers a new connection proves that only the old connection is dead.
-            candidates.add(current);
-        }
-        return candidates;
-    }
+        return relays.stream().filter(relay -> !relay.equals(current)).toList();
+}
+
+/** A sequence of probes, one at a time. */
+private final class ProbeSchedule {
+private @Nullable Future<Optional<Endpoint>> probe;
+private int failedProbeCount;
+private long nextProbeMillis;
+
+ProbeSchedule(long firstProbeMillis) {
+nextProbeMillis = firstProbeMillis;
+}
+
+void startProbeIfDue(long nowMillis, Supplier<List<Endpoint>> candidates, @Nullable Endpoint sticky) {
+if (probe == null && nowMillis >= nextProbeMillis) {
+probe = prober.findReadyRelay(candidates.get(), sticky, createProbe(nowMillis), failedProbeCount);
+}
+}
+
+/** Returns the ready relay that a completed probe has found, and schedules the next probe. */
+Optional<Endpoint> takeResult(long nowMillis) {
+if (probe == null || !probe.isDone()) {
+return Optional.empty();
+}
+Optional<Endpoint> target = probe.resultNow();
+probe = null;
+nextProbeMillis = nowMillis
++ (cause == Cause.NOT_PREFERRED
+? failbackIntervalMillis
+: Backoff.computeDelay(PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS, failedProbeCount));
+failedProbeCount++;
+return target;
+}
+}
 }

@@ -162,12 +162,15 @@ public final class OfficeSession implements AutoCloseable {
 
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
-        return welcomed != null && !receiver.isReceiving() && !hasResumableWork();
+        return welcomed != null && !receiver.isReceiving() && inspector == null && !hasResumableWork();
     }
 
-    /** Returns whether a change of relay would lose the progress of a transfer or an inspection. */
+    /**
+ * Returns whether a change of relay would lose the progress of a transfer or a reconciliation. An inspection during
+ * which a delivery has committed is an audit, which no later connection continues.
+ */
     public boolean hasResumableWork() {
-        return inspector != null || receiver.hasResumableTransfer();
+        return (inspector != null && lastInspectionId != 0) || receiver.hasResumableTransfer();
     }
 
     /** Releases the spool and the inspection, but not the database. */

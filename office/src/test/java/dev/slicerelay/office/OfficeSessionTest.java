@@ -239,7 +239,17 @@ class OfficeSessionTest {
     }
 
     @Test
-    void closesLinkAndReportsFailedInspection() {
+void auditDelaysFailbackButNotFailover() {
+reconnectSession();
+receiveMessages(new Message.InventoryRequest(1, QUERY));
+assertThat(session.hasResumableWork()).isTrue();
+receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+assertThat(session.hasResumableWork()).isFalse();
+assertThat(session.isIdle()).isFalse();
+}
+
+@Test
+void closesLinkAndReportsFailedInspection() {
         reconnectSession();
         database.failure = new OfficeDatabaseException("I/O error");
         receiveMessages(new Message.InventoryRequest(1, QUERY));
