@@ -181,7 +181,7 @@ final class ConnectionLoop {
     }
 
     private void waitForRetry(long delayMillis) throws InterruptedException {
-        long deadlineMillis = getMonotonicMillis() + delayMillis;
+        long deadlineMillis = Math.max(getMonotonicMillis() + delayMillis, session.getEarliestReconnectMillis());
         while (isRunning() && getMonotonicMillis() < deadlineMillis) {
             try {
                 long waitMillis = Math.min(session.runTimers(), deadlineMillis - getMonotonicMillis());

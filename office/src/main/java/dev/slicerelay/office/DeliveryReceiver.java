@@ -75,6 +75,7 @@ final class DeliveryReceiver {
         cancelStreaming();
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
+            spool.checkUsableSpace(begin.expectedRowCount());
             transfer = new Transfer(
                     begin.transferId(),
                     begin.from(),

@@ -1,17 +1,15 @@
 package dev.slicerelay.office;
 
-import java.util.function.Supplier;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +49,9 @@ final class FailoverPolicy {
 
     private Cause cause = Cause.NONE;
     private ProbeSchedule otherRelays = new ProbeSchedule(0);
-/** Separate from {@link #otherRelays}, so that the timeouts of a dead relay delay no probe of another. */
-private ProbeSchedule currentRelay = new ProbeSchedule(0);
+    /** Separate from {@link #otherRelays}, so that the timeouts of a dead relay delay no probe of another. */
+    private ProbeSchedule currentRelay = new ProbeSchedule(0);
+
     private long unreadySinceMillis;
     private long unreadyUntilMillis = Long.MIN_VALUE;
     private long deliveringUntilMillis = Long.MIN_VALUE;
@@ -122,21 +121,22 @@ private ProbeSchedule currentRelay = new ProbeSchedule(0);
         if (newCause != cause) {
             cause = newCause;
             otherRelays = new ProbeSchedule(nowMillis + (failback ? failbackIntervalMillis : 0));
-currentRelay = new ProbeSchedule(nowMillis);
-}
-if (cause == Cause.NONE || (failback && nowMillis < cooldownUntilMillis)) {
-otherRelays.probe = null;
-return null;
-}
-otherRelays.startProbeIfDue(nowMillis, this::listCandidates, resumable && cause == Cause.SILENT ? current : null);
-Optional<Endpoint> target = failback && !idle ? Optional.empty() : otherRelays.takeResult(nowMillis);
-if (target.isEmpty() && cause == Cause.SILENT && otherRelays.failedProbeCount > 0) {
-// A relay that answers a new connection proves that only the old connection is dead.
-currentRelay.startProbeIfDue(nowMillis, () -> List.of(current), null);
-target = currentRelay.takeResult(nowMillis);
-}
-return target.map(relay -> new Move(relay, cause)).orElse(null);
-}
+            currentRelay = new ProbeSchedule(nowMillis);
+        }
+        if (cause == Cause.NONE || (failback && nowMillis < cooldownUntilMillis)) {
+            otherRelays.probe = null;
+            return null;
+        }
+        otherRelays.startProbeIfDue(
+                nowMillis, this::listCandidates, resumable && cause == Cause.SILENT ? current : null);
+        Optional<Endpoint> target = failback && !idle ? Optional.empty() : otherRelays.takeResult(nowMillis);
+        if (target.isEmpty() && cause == Cause.SILENT && otherRelays.failedProbeCount > 0) {
+            // A relay that answers a new connection proves that only the old connection is dead.
+            currentRelay.startProbeIfDue(nowMillis, () -> List.of(current), null);
+            target = currentRelay.takeResult(nowMillis);
+        }
+        return target.map(relay -> new Move(relay, cause)).orElse(null);
+    }
 
     private Cause determineCause(long nowMillis, long silenceMillis, boolean resumable) {
         if (silenceMillis >= SILENCE_THRESHOLD_MILLIS) {
@@ -167,37 +167,37 @@ return target.map(relay -> new Move(relay, cause)).orElse(null);
             return relays.subList(0, relays.indexOf(current));
         }
         return relays.stream().filter(relay -> !relay.equals(current)).toList();
-}
+    }
 
-/** A sequence of probes, one at a time. */
-private final class ProbeSchedule {
-private @Nullable Future<Optional<Endpoint>> probe;
-private int failedProbeCount;
-private long nextProbeMillis;
+    /** A sequence of probes, one at a time. */
+    private final class ProbeSchedule {
+        private @Nullable Future<Optional<Endpoint>> probe;
+        private int failedProbeCount;
+        private long nextProbeMillis;
 
-ProbeSchedule(long firstProbeMillis) {
-nextProbeMillis = firstProbeMillis;
-}
+        ProbeSchedule(long firstProbeMillis) {
+            nextProbeMillis = firstProbeMillis;
+        }
 
-void startProbeIfDue(long nowMillis, Supplier<List<Endpoint>> candidates, @Nullable Endpoint sticky) {
-if (probe == null && nowMillis >= nextProbeMillis) {
-probe = prober.findReadyRelay(candidates.get(), sticky, createProbe(nowMillis), failedProbeCount);
-}
-}
+        void startProbeIfDue(long nowMillis, Supplier<List<Endpoint>> candidates, @Nullable Endpoint sticky) {
+            if (probe == null && nowMillis >= nextProbeMillis) {
+                probe = prober.findReadyRelay(candidates.get(), sticky, createProbe(nowMillis), failedProbeCount);
+            }
+        }
 
-/** Returns the ready relay that a completed probe has found, and schedules the next probe. */
-Optional<Endpoint> takeResult(long nowMillis) {
-if (probe == null || !probe.isDone()) {
-return Optional.empty();
-}
-Optional<Endpoint> target = probe.resultNow();
-probe = null;
-nextProbeMillis = nowMillis
-+ (cause == Cause.NOT_PREFERRED
-? failbackIntervalMillis
-: Backoff.computeDelay(PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS, failedProbeCount));
-failedProbeCount++;
-return target;
-}
-}
+        /** Returns the ready relay that a completed probe has found, and schedules the next probe. */
+        Optional<Endpoint> takeResult(long nowMillis) {
+            if (probe == null || !probe.isDone()) {
+                return Optional.empty();
+            }
+            Optional<Endpoint> target = probe.resultNow();
+            probe = null;
+            nextProbeMillis = nowMillis
+                    + (cause == Cause.NOT_PREFERRED
+                            ? failbackIntervalMillis
+                            : Backoff.computeDelay(PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS, failedProbeCount));
+            failedProbeCount++;
+            return target;
+        }
+    }
 }

@@ -30,6 +30,10 @@ public final class OfficeSession implements AutoCloseable {
     private static final long REPORT_INTERVAL_MILLIS = 1_000;
     private static final long RETRY_INTERVAL_MILLIS = 5_000;
     private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
+    /** While deliveries fail, the delay before the next is the duration of the outage divided by this. */
+    private static final int OUTAGE_BACKOFF_DIVISOR = 4;
+    /** Half of the 60 s within which an office is exact after a fault has ended. */
+    private static final long MAX_OUTAGE_BACKOFF_MILLIS = 30_000;
 
     private final OfficeDatabase database;
     private final Spool spool;
@@ -42,6 +46,11 @@ public final class OfficeSession implements AutoCloseable {
     private @Nullable Inspector inspector;
     private long lastMessageMillis;
     private boolean retrying;
+    /** The number of messages that have failed since the last commit. */
+    private int failureCount;
+
+    private long firstFailureMillis;
+    private long earliestReconnectMillis = Long.MIN_VALUE;
 
     /** True from the start of an inspection until the first commit after its end, which contains any repair. */
     private boolean mayAwaitRepair;
@@ -121,8 +130,11 @@ public final class OfficeSession implements AutoCloseable {
             dispatchMessage(message);
             lastMessageMillis = getNowMillis();
         } catch (RuntimeException e) {
-            // After the first database failure, such as a lock timeout, a large transfer need not cross the link again.
-            if (!(e instanceof OfficeDatabaseException) || !error.isEmpty()) {
+            // After a database failure a large transfer need not cross the link again. The spool may itself be the
+            // cause,
+            // by its size or its outdated rows, so the 2nd, 4th, 8th, ... consecutive failure discards it.
+            recordFailure();
+            if (!(e instanceof OfficeDatabaseException) || (failureCount > 1 && Integer.bitCount(failureCount) == 1)) {
                 receiver.discardTransfer();
             }
             recordError(e);
@@ -166,11 +178,16 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     /**
- * Returns whether a change of relay would lose the progress of a transfer or a reconciliation. An inspection during
- * which a delivery has committed is an audit, which no later connection continues.
- */
+     * Returns whether a change of relay would lose the progress of a transfer or a reconciliation. An inspection during
+     * which a delivery has committed is an audit, which no later connection continues.
+     */
     public boolean hasResumableWork() {
         return (inspector != null && lastInspectionId != 0) || receiver.hasResumableTransfer();
+    }
+
+    /** Returns the monotonic time before which a new connection would probably repeat a failed delivery. */
+    long getEarliestReconnectMillis() {
+        return earliestReconnectMillis;
     }
 
     /** Releases the spool and the inspection, but not the database. */
@@ -233,6 +250,7 @@ public final class OfficeSession implements AutoCloseable {
     private void commitDelivery(Position to) {
         AppliedDelivery delivery = receiver.commitDelivery(to);
         error = "";
+        failureCount = 0;
         mayAwaitRepair = inspector != null;
         lastInspectionId = 0;
         listener.onApplied(delivery);
@@ -310,6 +328,15 @@ public final class OfficeSession implements AutoCloseable {
                 stored.retainedCount(),
                 stored.auditRequested() || auditInterrupted,
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
+    }
+
+    private void recordFailure() {
+        long nowMillis = getNowMillis();
+        if (failureCount++ == 0) {
+            firstFailureMillis = nowMillis;
+        }
+        earliestReconnectMillis = nowMillis
+                + Math.min(MAX_OUTAGE_BACKOFF_MILLIS, (nowMillis - firstFailureMillis) / OUTAGE_BACKOFF_DIVISOR);
     }
 
     private void recordError(Throwable failure) {

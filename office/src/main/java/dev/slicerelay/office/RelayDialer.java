@@ -24,7 +24,7 @@ final class RelayDialer implements FailoverPolicy.Prober {
     private static final int INITIAL_TIMEOUT_MILLIS = 1_500;
 
     private static final int MAX_TIMEOUT_MILLIS = 6_000;
-private static final int STICKY_TIMEOUT_FACTOR = 3;
+    private static final int STICKY_TIMEOUT_FACTOR = 3;
 
     private final TlsClient tls;
 
@@ -47,13 +47,17 @@ private static final int STICKY_TIMEOUT_FACTOR = 3;
             List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
         int timeoutMillis = computeTimeout(failedAttemptCount);
         long startMillis = ConnectionLoop.getMonotonicMillis();
-Function<Endpoint, Optional<RelayConnection>> attempt = relay -> {
-// The attempt on sticky follows a successful one, which shows how long a live relay takes.
-int attemptMillis = relay.equals(sticky)
-? Math.clamp(STICKY_TIMEOUT_FACTOR * (ConnectionLoop.getMonotonicMillis() - startMillis), INITIAL_TIMEOUT_MILLIS, timeoutMillis)
-: timeoutMillis;
-return openConnection(relay, attemptMillis).filter(connection -> probeRelay(connection, probe, attemptMillis));
-};
+        Function<Endpoint, Optional<RelayConnection>> attempt = relay -> {
+            // The attempt on sticky follows a successful one, which shows how long a live relay takes.
+            int attemptMillis = relay.equals(sticky)
+                    ? Math.clamp(
+                            STICKY_TIMEOUT_FACTOR * (ConnectionLoop.getMonotonicMillis() - startMillis),
+                            INITIAL_TIMEOUT_MILLIS,
+                            timeoutMillis)
+                    : timeoutMillis;
+            return openConnection(relay, attemptMillis)
+                    .filter(connection -> probeRelay(connection, probe, attemptMillis));
+        };
         return CompletableFuture.supplyAsync(
                 () -> findRelay(candidates, sticky, attempt).map(RelayConnection::relay),
                 Thread.ofPlatform().name("slicerelay-office-probe").daemon()::start);

@@ -2,7 +2,9 @@ package dev.slicerelay.office;
 
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message.Chunk;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,6 +28,10 @@ public final class Spool implements Iterable<Chunk> {
     private int chunkCount;
     private long rowCount;
     private long byteCount;
+    /** The size that the spool had reached when a write last failed. */
+    private long failedRowCount = Long.MAX_VALUE;
+
+    private long failedByteCount;
 
     /** Creates a spool, which never touches {@code directory} if {@code memoryLimitBytes} is {@link Long#MAX_VALUE}. */
     public Spool(Path directory, long memoryLimitBytes) {
@@ -47,12 +53,37 @@ public final class Spool implements Iterable<Chunk> {
             tables.set(chunk.table());
         }
         if (byteCount + (long) chunkCount * CHUNK_OVERHEAD_BYTES > memoryLimitBytes) {
+            writeChunks();
+        }
+    }
+
+    private void writeChunks() {
+        try {
             if (file == null) {
                 file = new SpoolFile(directory);
             }
             chunks.forEach(file::appendChunk);
             chunks.clear();
+        } catch (UncheckedIOException e) {
+            failedRowCount = rowCount;
+            failedByteCount = byteCount;
+            throw e;
         }
+    }
+
+    /** Fails a delivery before it crosses the link, if a smaller one has filled the disk and no space was freed since. */
+    void checkUsableSpace(long expectedRowCount) {
+        if (expectedRowCount < failedRowCount) {
+            return;
+        }
+        // The margin covers the file's block headers and the file system's overhead.
+        long requiredBytes = failedByteCount + failedByteCount / 8;
+        long usableBytes = directory.toFile().getUsableSpace();
+        if (usableBytes < requiredBytes) {
+            throw new OfficeDatabaseException("cannot spool a delivery in " + directory
+                    + ": No space left on device; it needs more than " + requiredBytes + " bytes");
+        }
+        failedRowCount = Long.MAX_VALUE;
     }
 
     /** Returns whether the chunks are in the file. Another thread may then iterate over them while more are added. */

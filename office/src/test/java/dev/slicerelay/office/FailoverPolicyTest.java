@@ -52,16 +52,21 @@ class FailoverPolicyTest {
     }
 
     @Test
-void probesOtherRelaysAgainWhileSilentRelayTimesOut() {
-FailoverPolicy policy = new FailoverPolicy(RELAYS, FIRST, 8_000, (candidates, _, _, _) -> candidates.contains(FIRST)
-? new CompletableFuture<>() : CompletableFuture.completedFuture(readyRelays.stream().findFirst()));
-assertThat(policy.chooseMove(2_000, 2_000, true, false)).isNull();
-readyRelays.add(SECOND);
-assertThat(policy.chooseMove(2_500, 2_500, true, false)).isEqualTo(new Move(SECOND, Cause.SILENT));
-}
+    void probesOtherRelaysAgainWhileSilentRelayTimesOut() {
+        FailoverPolicy policy = new FailoverPolicy(
+                RELAYS,
+                FIRST,
+                8_000,
+                (candidates, _, _, _) -> candidates.contains(FIRST)
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(readyRelays.stream().findFirst()));
+        assertThat(policy.chooseMove(2_000, 2_000, true, false)).isNull();
+        readyRelays.add(SECOND);
+        assertThat(policy.chooseMove(2_500, 2_500, true, false)).isEqualTo(new Move(SECOND, Cause.SILENT));
+    }
 
-@Test
-void ignoresProbeThatCompletesAfterSilenceEnds() {
+    @Test
+    void ignoresProbeThatCompletesAfterSilenceEnds() {
         CompletableFuture<Optional<Endpoint>> probe = new CompletableFuture<>();
         FailoverPolicy policy = new FailoverPolicy(RELAYS, FIRST, 8_000, (_, _, _, _) -> probe);
         assertThat(policy.chooseMove(2_000, 2_000, true, false)).isNull();

@@ -167,6 +167,30 @@ class OfficeSessionTest {
     }
 
     @Test
+    void backsOffAndRarelyRepeatsTransferWhileDiskIsFull() {
+        database.failure = new OfficeDatabaseException("disk full");
+        int attemptCount = 0;
+        int transferCount = 0;
+        for (long endMillis = nowMillis + 3_600_000; nowMillis < endMillis; attemptCount++) {
+            int spooledChunkCount = reconnectSession().spooledChunkCount();
+            receiveMessages(new Message.Begin(Position.NONE, 5, spooledChunkCount, 2));
+            if (spooledChunkCount == 0) {
+                receiveMessages(INSERTS);
+                transferCount++;
+            }
+            assertThatThrownBy(() -> receiveMessages(new Message.Commit(FIRST))).isSameAs(database.failure);
+            assertThat(session.getEarliestReconnectMillis()).isBetween(nowMillis, nowMillis + 30_000);
+            nowMillis = Math.max(nowMillis + 100, session.getEarliestReconnectMillis());
+        }
+        assertThat(attemptCount).isBetween(120, 150);
+        assertThat(transferCount).isEqualTo(8);
+        database.failure = null;
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 1, 2), new Message.Commit(FIRST));
+        assertThat(database.appliedChunks).containsExactly(INSERTS);
+    }
+
+    @Test
     void sendsSmallExceptionListBeforeAckWithinFrameLimit() {
         reconnectSession();
         recorder.sent.clear();
@@ -239,17 +263,17 @@ class OfficeSessionTest {
     }
 
     @Test
-void auditDelaysFailbackButNotFailover() {
-reconnectSession();
-receiveMessages(new Message.InventoryRequest(1, QUERY));
-assertThat(session.hasResumableWork()).isTrue();
-receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
-assertThat(session.hasResumableWork()).isFalse();
-assertThat(session.isIdle()).isFalse();
-}
+    void auditDelaysFailbackButNotFailover() {
+        reconnectSession();
+        receiveMessages(new Message.InventoryRequest(1, QUERY));
+        assertThat(session.hasResumableWork()).isTrue();
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        assertThat(session.hasResumableWork()).isFalse();
+        assertThat(session.isIdle()).isFalse();
+    }
 
-@Test
-void closesLinkAndReportsFailedInspection() {
+    @Test
+    void closesLinkAndReportsFailedInspection() {
         reconnectSession();
         database.failure = new OfficeDatabaseException("I/O error");
         receiveMessages(new Message.InventoryRequest(1, QUERY));
