@@ -79,7 +79,7 @@ final class PlanCommand extends SourceCommand {
             TextTable counts = new TextTable("OFFICE " + office.officeId(), "WOULD HOLD", "GAIN", "LOSE");
             office.tables()
                     .forEach(table ->
-                            counts.addRow(table.table(), table.heldCount(), table.gainedCount(), table.lostCount()));
+                            counts.addRow(table.table(), table.rowCount(), table.gainedCount(), table.lostCount()));
             text.append('\n').append(counts);
         }
         return text.toString();

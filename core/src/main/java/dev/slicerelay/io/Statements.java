@@ -7,9 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds and queries prepared statements, which the caller owns. */
+/** Quotes identifiers, and binds and queries prepared statements, which the caller owns. */
 public final class Statements {
     private Statements() {}
+
+    /** Quotes a name for PostgreSQL or SQLite. */
+    public static String quoteIdentifier(String identifier) {
+        return '"' + identifier.replace("\"", "\"\"") + '"';
+    }
 
     public static void bindParameters(PreparedStatement statement, @Nullable Object... parameters) throws SQLException {
         for (int index = 0; index < parameters.length; index++) {

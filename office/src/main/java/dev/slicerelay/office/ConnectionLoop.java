@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.office.RelayDialer.RelayConnection;

@@ -2,6 +2,7 @@ package dev.slicerelay.office;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;

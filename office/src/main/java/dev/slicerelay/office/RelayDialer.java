@@ -1,5 +1,6 @@
 package dev.slicerelay.office;
 
+import dev.slicerelay.io.Backoff;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;

@@ -1,9 +1,9 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.Backoff;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -14,6 +14,7 @@ final class Retries {
 
     private static final Set<String> LOST_RACE_STATES = Set.of("40001", "23505");
     private static final int MIN_LOST_RACE_RETRIES = 8;
+    private static final long INITIAL_BACKOFF_MILLIS = 8;
     private static final long MAX_BACKOFF_MILLIS = 1000;
 
     private Retries() {}
@@ -36,9 +37,8 @@ final class Retries {
                     throw e;
                 }
             }
-            long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 8L << Math.min(failureCount, 16));
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
-                    ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
+                    Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount)));
         }
     }
 

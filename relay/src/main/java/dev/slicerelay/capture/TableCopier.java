@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Schema;
@@ -18,7 +19,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,7 +174,7 @@ final class TableCopier {
         Relation relation = range.relation();
         StringJoiner columns = new StringJoiner(", ");
         for (Column column : schema.getTable(range.table()).columns()) {
-            columns.add(connection.unwrap(PGConnection.class).escapeIdentifier(column.name()));
+            columns.add(Statements.quoteIdentifier(column.name()));
         }
         String query = "SELECT " + columns + " FROM ONLY " + relation.sqlName() + " WHERE ctid >= '("
                 + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";

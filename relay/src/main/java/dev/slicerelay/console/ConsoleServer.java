@@ -5,8 +5,8 @@ import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.Authenticator;
-import dev.slicerelay.security.TlsIdentity;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,14 +21,9 @@ import io.netty.handler.codec.compression.StandardCompressionOptions;
 import io.netty.handler.codec.http.HttpContentCompressor;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.OptionalSslHandler;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.security.GeneralSecurityException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
+import java.util.function.UnaryOperator;
 
 /** Serves the web console, the metrics and the health checks. One port accepts both HTTP and HTTPS. */
 public final class ConsoleServer implements AutoCloseable {
@@ -38,7 +33,7 @@ public final class ConsoleServer implements AutoCloseable {
     private final EventLoopGroup eventLoop =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("console", true), NioIoHandler.newFactory());
     private final ChannelGroup connections = new DefaultChannelGroup(eventLoop.next());
-    private final Map<String, SslContext> tlsContexts = new HashMap<>();
+    private final TlsContexts tlsContexts = new TlsContexts(UnaryOperator.identity());
     private final Authenticator authenticator;
     private final FleetMonitor monitor;
     private final Routes routes;
@@ -63,7 +58,7 @@ public final class ConsoleServer implements AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
-                    protected void initChannel(Channel channel) throws GeneralSecurityException, SSLException {
+                    protected void initChannel(Channel channel) {
                         server.acceptConnection(channel);
                     }
                 })
@@ -84,7 +79,7 @@ public final class ConsoleServer implements AutoCloseable {
         eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private void acceptConnection(Channel channel) throws GeneralSecurityException, SSLException {
+    private void acceptConnection(Channel channel) {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
             var _ = channel.close();
             return;
@@ -92,20 +87,10 @@ public final class ConsoleServer implements AutoCloseable {
         connections.add(channel);
         channel.pipeline()
                 .addLast(
-                        new OptionalSslHandler(getTlsContext()),
+                        new OptionalSslHandler(tlsContexts.getContext(
+                                authenticator.getSettings().identities().getLast())),
                         new HttpServerCodec(),
                         new HttpContentCompressor(StandardCompressionOptions.gzip()),
                         new RequestHandler(routes));
-    }
-
-    private SslContext getTlsContext() throws GeneralSecurityException, SSLException {
-        TlsIdentity identity = authenticator.getSettings().identities().getLast();
-        SslContext context = tlsContexts.get(identity.computeFingerprint());
-        if (context == null) {
-            context = SslContextBuilder.forServer(identity.decodePrivateKey(), identity.decodeCertificate())
-                    .build();
-            tlsContexts.put(identity.computeFingerprint(), context);
-        }
-        return context;
     }
 }

@@ -14,10 +14,6 @@ import java.util.stream.Stream;
 record Name(String text, int line) {
     private static final Pattern ASCII_UPPER_CASE = Pattern.compile("[A-Z]+");
 
-    static String quoteIdentifier(String identifier) {
-        return '"' + identifier.replace("\"", "\"\"") + '"';
-    }
-
     /** Folds case as SQLite does, which is in ASCII only. */
     static String foldAsciiCase(String identifier) {
         return ASCII_UPPER_CASE

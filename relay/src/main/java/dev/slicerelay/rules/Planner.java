@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
@@ -60,7 +61,7 @@ public final class Planner {
     private RulesPlan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
         Table offices = proposed.schema().getTable(proposed.officesTable());
         String idColumn = "office."
-                + Name.quoteIdentifier(
+                + Statements.quoteIdentifier(
                         offices.getColumns(offices.keyColumns()).getFirst().name());
         List<String> allIds = Sql.queryRows(
                 connection,

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.rules.Expression.And;
 import dev.slicerelay.rules.Expression.ColumnReference;
 import dev.slicerelay.rules.Expression.Comparison;
@@ -226,7 +227,7 @@ final class PredicateParser {
                     "a predicate tests only its own table's columns; remove the qualifier \"" + name + ".\"");
         }
         ColumnReference reference = resolveColumn.apply(name);
-        tokens.replacePrevious(Name.quoteIdentifier(reference.column().name()));
+        tokens.replacePrevious(Statements.quoteIdentifier(reference.column().name()));
         return reference;
     }
 

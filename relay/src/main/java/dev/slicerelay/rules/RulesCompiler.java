@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
@@ -125,8 +126,9 @@ public final class RulesCompiler {
                 // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
                 Sql.executeScript(
                         connection,
-                        "SELECT FROM " + Name.quoteIdentifier(table.namespace()) + "."
-                                + Name.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql() + " LIMIT 0");
+                        "SELECT FROM " + Statements.quoteIdentifier(table.namespace()) + "."
+                                + Statements.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql()
+                                + " LIMIT 0");
             }
             return new Rule.Filter(parser.formatSql(), predicate);
         } catch (PredicateException e) {

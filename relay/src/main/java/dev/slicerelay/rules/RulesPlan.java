@@ -25,5 +25,5 @@ public record RulesPlan(
     public record OfficePlan(String officeId, List<RowCounts> tables) {}
 
     /** The rows that an office would hold, and the difference from the installed rules. */
-    public record RowCounts(String table, long heldCount, long gainedCount, long lostCount) {}
+    public record RowCounts(String table, long rowCount, long gainedCount, long lostCount) {}
 }

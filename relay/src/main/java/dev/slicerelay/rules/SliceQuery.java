@@ -1,6 +1,6 @@
 package dev.slicerelay.rules;
 
-import static dev.slicerelay.rules.Name.quoteIdentifier;
+import static dev.slicerelay.io.Statements.quoteIdentifier;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ForeignKey;

@@ -8,18 +8,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SniHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Promise;
-import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Starts TLS with the certificate that the client pins, which its server name (SNI) identifies. Thread-safe. */
@@ -35,13 +30,15 @@ final class CertificateSelector {
 
     private final Authenticator authenticator;
     private final Executor handshakeExecutor;
-    private final Map<String, SslContext> contexts = new ConcurrentHashMap<>();
+    private final TlsContexts contexts = new TlsContexts(builder -> builder.sslProvider(SslProvider.JDK)
+            .protocols(TlsClient.PROTOCOL)
+            .ciphers(List.of(TlsClient.CIPHER_SUITE)));
 
     /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
     CertificateSelector(Authenticator authenticator, Executor handshakeExecutor) {
         this.authenticator = authenticator;
         this.handshakeExecutor = handshakeExecutor;
-        getContext(authenticator.getSettings().identities().getLast());
+        contexts.getContext(authenticator.getSettings().identities().getLast());
     }
 
     ChannelHandler createHandler(Channel channel) {
@@ -65,7 +62,7 @@ final class CertificateSelector {
             TlsIdentity identity = findIdentity(serverName)
                     .orElse(authenticator.getSettings().identities().getLast());
             channel.attr(FINGERPRINT).set(identity.computeFingerprint());
-            promise.setSuccess(getContext(identity));
+            promise.setSuccess(contexts.getContext(identity));
         };
         if (findIdentity(serverName).isPresent()) {
             completion.run();
@@ -80,19 +77,5 @@ final class CertificateSelector {
                 .filter(identity ->
                         TlsClient.getServerName(identity.computeFingerprint()).equals(serverName))
                 .findFirst();
-    }
-
-    private SslContext getContext(TlsIdentity identity) {
-        return contexts.computeIfAbsent(identity.computeFingerprint(), fingerprint -> {
-            try {
-                return SslContextBuilder.forServer(identity.decodePrivateKey(), identity.decodeCertificate())
-                        .sslProvider(SslProvider.JDK)
-                        .protocols(TlsClient.PROTOCOL)
-                        .ciphers(List.of(TlsClient.CIPHER_SUITE))
-                        .build();
-            } catch (GeneralSecurityException | SSLException e) {
-                throw new IllegalStateException("cannot load TLS certificate " + fingerprint, e);
-            }
-        });
     }
 }

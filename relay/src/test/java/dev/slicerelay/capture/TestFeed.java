@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.RulesFile;
@@ -96,7 +97,7 @@ final class TestFeed implements AutoCloseable {
 
     private List<String> readSourceRows(Table table) {
         String columns = table.columns().stream()
-                .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
+                .map(column -> Statements.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(","));
         try (Connection connection = source.openConnection()) {
             String name = Sql.queryRows(

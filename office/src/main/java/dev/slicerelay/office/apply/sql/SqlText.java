@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.sql;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import java.util.List;
@@ -16,7 +17,7 @@ public final class SqlText {
     private SqlText() {}
 
     public static String quoteName(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
+        return Statements.quoteIdentifier(name);
     }
 
     public static String quoteNames(List<String> names) {

@@ -1,4 +1,4 @@
-package dev.slicerelay.office;
+package dev.slicerelay.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

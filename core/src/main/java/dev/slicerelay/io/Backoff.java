@@ -1,20 +1,20 @@
-package dev.slicerelay.office;
+package dev.slicerelay.io;
 
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Exponential backoff. */
-final class Backoff {
+public final class Backoff {
     private static final int MAX_EXPONENT = 16;
 
     private Backoff() {}
 
     /** Returns {@code initialMillis} doubled for each failure, up to {@code maxMillis}. */
-    static int computeDelay(long initialMillis, long maxMillis, int failureCount) {
+    public static int computeDelay(long initialMillis, long maxMillis, int failureCount) {
         return (int) Math.min(maxMillis, initialMillis << Math.min(failureCount, MAX_EXPONENT));
     }
 
     /** Returns a random delay from half of {@link #computeDelay} to all of it. */
-    static int computeJitteredDelay(long initialMillis, long maxMillis, int failureCount) {
+    public static int computeJitteredDelay(long initialMillis, long maxMillis, int failureCount) {
         int delayMillis = computeDelay(initialMillis, maxMillis, failureCount);
         return ThreadLocalRandom.current().nextInt(delayMillis / 2, delayMillis + 1);
     }
