@@ -2,6 +2,7 @@ package dev.slicerelay.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -92,6 +93,21 @@ public final class CopyText {
         } catch (MalformedDataException e) {
             throw discardRow(e);
         }
+    }
+
+    /** Returns the unescaped text of each field of a line that ends with a line feed, and null for NULL. */
+    public List<@Nullable String> splitLine(byte[] line) {
+        List<@Nullable String> fields = new ArrayList<>();
+        int start = 0;
+        for (int end = 0; end < line.length; end++) {
+            if (line[end] == '\t' || line[end] == '\n') {
+                unescapeField(line, start, end);
+                boolean isNull = line[start] == '\\' && line[start + 1] == 'N';
+                fields.add(isNull ? null : new String(unescaped.getArray(), 0, unescaped.size(), UTF_8));
+                start = end + 1;
+            }
+        }
+        return fields;
     }
 
     /** Appends {@code row} as one line, with its line feed. */

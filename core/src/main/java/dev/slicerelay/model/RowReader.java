@@ -40,6 +40,11 @@ public final class RowReader implements Row {
         return this;
     }
 
+    /** Returns whether the image continues after its last value, as that of a stub does. */
+    public boolean hasTrailingBytes() {
+        return input.hasRemaining();
+    }
+
     @Override
     public int getColumnCount() {
         return values.length;

@@ -60,9 +60,7 @@ public sealed interface Message {
             UNAUTHORIZED,
             /** The office's position is from a history that the source no longer has. */
             FOREIGN_HISTORY,
-            PROTOCOL_ERROR,
-            /** The office's slice has a row that no relay can deliver. The office reports the detail as its error. */
-            ROW_TOO_LARGE
+            PROTOCOL_ERROR
         }
     }
 

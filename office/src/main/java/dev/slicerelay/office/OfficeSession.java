@@ -121,9 +121,6 @@ public final class OfficeSession implements AutoCloseable {
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
     public void onMessage(Message message) {
         if (message instanceof Message.Rejection rejection) {
-            if (rejection.reason() == Message.Rejection.Reason.ROW_TOO_LARGE) {
-                error = rejection.detail();
-            }
             throw new RejectedException(rejection);
         }
         try {

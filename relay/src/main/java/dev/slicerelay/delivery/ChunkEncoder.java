@@ -9,6 +9,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowStub;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +60,7 @@ final class ChunkEncoder {
         List<byte[]> images = new ArrayList<>(entries.size());
         for (RowGroup.Entry entry : entries) {
             if (entry.image().length > ChunkCodec.MAX_ROW_BYTES) {
-                throw new RowTooLargeException(ledger.getSchema().getTable(group.table()), entry.image());
+                return RowStub.encodeChunk(ledger.getSchema(), group.table(), group.operation(), entry.image());
             }
             images.add(entry.image());
         }

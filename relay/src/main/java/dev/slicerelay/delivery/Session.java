@@ -237,9 +237,7 @@ final class Session implements Link.Listener {
             LOG.warn("Closing the connection of office {}: {}", hello.officeId(), failure.toString());
             LOG.debug("Cause of the closed connection", failure);
         }
-        if (failure instanceof RowTooLargeException) {
-            rejectOffice(Rejection.Reason.ROW_TOO_LARGE, requireNonNull(failure.getMessage()));
-        } else if (failure instanceof MalformedDataException) {
+        if (failure instanceof MalformedDataException) {
             rejectOffice(Rejection.Reason.PROTOCOL_ERROR, "the relay could not decode its input");
         } else {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay could not prepare a delivery");

@@ -28,7 +28,7 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
      */
     public record Entry(byte[] image, byte @Nullable [] oldImage) {}
 
-    /** Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. */
+    /** Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row above {@link ChunkCodec#MAX_ROW_BYTES} is returned alone. */
     public List<Entry> readEntries(Schema schema, RowImages images, int firstRow, int maxBytes) {
         Table definition = schema.getTable(table);
         RowReader reader = new RowReader(definition.columns());
@@ -45,6 +45,9 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
                 byte[] image = key != null ? key : images.readImage(address);
                 if (operation == Operation.DELETE && !byKey) {
                     image = RowWriter.encodeKey(definition, reader.wrap(image));
+                }
+                if (image.length > ChunkCodec.MAX_ROW_BYTES && !entries.isEmpty()) {
+                    break;
                 }
                 byte[] oldImage = oldAddress == RowImages.ABSENT ? null : images.readImage(oldAddress);
                 entries.add(new Entry(image, oldImage));

@@ -6,7 +6,6 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
-import dev.slicerelay.testkit.Polling;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -79,19 +78,30 @@ class ExtremeValuesTest {
     }
 
     @Test
-    void oversizedRowIsNamedAndDeliveryResumesOnceItIsShortened() {
-        fixture.allowWarning("and the limit is");
-        fixture.commitSql(SCHEMA);
+    void oversizedRowIsParkedWhileOtherRowsArrive() {
+        fixture.commitSql(SCHEMA + "ALTER TABLE event ADD sample_id bigint REFERENCES sample");
         fixture.installRules(RULES);
         fixture.getCluster().startRelay();
-        fixture.getCluster().startOffice("1", DatabaseKind.SQLITE);
+        List<OfficeProcess> offices = List.of(
+                fixture.getCluster().startOffice("1", DatabaseKind.SQLITE),
+                fixture.getCluster().startOffice("2", DatabaseKind.POSTGRESQL));
         fixture.awaitExactSlices();
 
-        fixture.commitSql("INSERT INTO sample (id, body) VALUES (7, repeat('x', 129 << 20))");
-        Polling.waitUntil(
-                "status names the row",
-                ClusterFixture.TIMEOUT,
-                () -> fixture.readJson("status").at("/offices/0/error").asText().startsWith("row sample(7) has"));
+        fixture.commitSql("""
+    INSERT INTO sample (id, body) VALUES (6, 'before'), (7, repeat('x', 129 << 20)), (8, 'after');
+    INSERT INTO event (occurred_at, sample_id) VALUES ('infinity', 7)""");
+        fixture.awaitExceptions("parked sample 7", "held event infinity", "parked sample 7", "held event infinity");
+        for (OfficeProcess office : offices) {
+            assertThat(office.getDatabase().queryRows("SELECT id FROM sample ORDER BY id"))
+                    .containsExactly("6", "8");
+            assertThat(office.getDatabase()
+                            .queryRows("SELECT reason FROM _slicerelay_exception WHERE state = 'PARKED'"))
+                    .singleElement()
+                    .asString()
+                    .contains("the limit is 134217728");
+        }
+        fixture.getCluster().runCommand("verify").requireSuccess();
+
         fixture.commitSql("UPDATE sample SET body = 'short'");
         fixture.awaitExactSlices();
     }

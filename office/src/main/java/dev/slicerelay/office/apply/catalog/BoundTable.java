@@ -59,6 +59,7 @@ public final class BoundTable {
     private final List<Integer> writableColumns;
     private final boolean exactTypes;
     private final Lookup rowLookup;
+    private final Lookup sizeLookup;
     private final RowMapper<byte[]> rowDecoder;
     private final List<ParentLink> parentLinks = new ArrayList<>();
     private final List<ChildLink> childLinks = new ArrayList<>();
@@ -97,6 +98,7 @@ public final class BoundTable {
         }
         rowLookup =
                 new Lookup(SqlText.joinEach(columnMatches, ", ", Lookup.Match::expression), sqlName, keyMatches, true);
+        sizeLookup = new Lookup(formatSizes(columnMatches), sqlName, keyMatches, true);
         rowDecoder = codec.createDecoder(schema, index, indexes);
         if (!exactTypes) {
             requireChecks(Operation.INSERT, Operation.UPDATE);
@@ -104,6 +106,20 @@ public final class BoundTable {
         if (!keyColumns.stream().allMatch(this::isComparedBytewise)) {
             requireChecks(Operation.UPDATE, Operation.DELETE);
         }
+    }
+
+    /** Neither database reads a text or binary value to find its length. */
+    private static String formatSizes(List<Lookup.Match> columns) {
+        StringBuilder sizes = new StringBuilder().append(Long.BYTES * columns.size());
+        for (Lookup.Match column : columns) {
+            if (!column.valueColumn().kind().isLong()) {
+                boolean needsCast = !column.castType().matches("(?i)bytea|blob|text");
+                sizes.append(needsCast ? ", octet_length(CAST(" : ", octet_length(")
+                        .append(column.expression())
+                        .append(needsCast ? " AS TEXT))" : ")");
+            }
+        }
+        return sizes.toString();
     }
 
     /** Where 0 equals -0, or 'a' equals 'A', the delete of an old key would hit the row with the new key. */
@@ -175,6 +191,11 @@ public final class BoundTable {
     /** Returns the lookup of a whole row by its key. */
     public Lookup getRowLookup() {
         return rowLookup;
+    }
+
+    /** Returns the lookup by key whose outputs add up to the approximate size of the row in bytes. */
+    public Lookup getSizeLookup() {
+        return sizeLookup;
     }
 
     public RowMapper<byte[]> getRowDecoder() {

@@ -2,14 +2,12 @@ package dev.slicerelay.office.apply.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -69,37 +67,8 @@ public abstract class ValueCodec {
     }
 
     /** Returns a mapper from results that start with {@code columns} of a table to images of these columns. */
-    public final RowMapper<byte[]> createDecoder(Schema schema, int tableIndex, List<Integer> columns) {
-        Table table = schema.getTable(tableIndex);
-        List<Column> definitions = table.getColumns(columns);
-        boolean[] inKey = new boolean[columns.size()];
-        boolean[] isCompared = new boolean[columns.size()];
-        for (int index = 0; index < inKey.length; index++) {
-            Integer column = columns.get(index);
-            inKey[index] = table.keyColumns().contains(column);
-            isCompared[index] = inKey[index]
-                    || schema.foreignKeys().stream()
-                            .anyMatch(key -> (key.childTable() == tableIndex
-                                            && key.childColumns().contains(column))
-                                    || (key.parentTable() == tableIndex
-                                            && key.parentColumns().contains(column)));
-        }
-        return result -> {
-            RowWriter output = new RowWriter(inKey.length);
-            for (int index = 0; index < inKey.length; index++) {
-                Object value = readValue(result, index + 1);
-                if (value == null) {
-                    output.addNull();
-                    continue;
-                }
-                try {
-                    decodeNonNull(definitions.get(index), isCompared[index], value, output);
-                } catch (MalformedDataException e) {
-                    surrogates.addSurrogate(definitions.get(index), value, inKey[index], output);
-                }
-            }
-            return output.finishRow();
-        };
+    public final RowDecoder createDecoder(Schema schema, int tableIndex, List<Integer> columns) {
+        return new RowDecoder(this, surrogates, schema, tableIndex, columns);
     }
 
     /** Returns any value as text for a message. */

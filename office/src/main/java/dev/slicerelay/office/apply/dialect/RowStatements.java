@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.dialect;
 
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
@@ -7,6 +8,7 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
 public interface RowStatements {
@@ -31,4 +33,7 @@ public interface RowStatements {
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
 
     void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
+
+    /** Streams the images of a query for all columns of {@code table}, with one row in memory. A failure may close the connection. */
+    void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException;
 }

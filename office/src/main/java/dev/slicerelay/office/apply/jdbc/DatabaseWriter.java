@@ -308,7 +308,7 @@ final class DatabaseWriter implements AutoCloseable {
                 && work.pending()
                         .saveChanges(
                                 stateTables,
-                                changes -> writer.readStoredImages(bound.getTable(changes.getFirst().table), changes));
+                                changes -> writer.readStoredSizes(bound.getTable(changes.getFirst().table), changes));
     }
 
     private void commitWork(Work work, long rowCountDelta) throws SQLException {

@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -10,7 +9,6 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
-import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -20,6 +18,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -108,7 +107,8 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
         new StateTables(reader).scanExceptions(table, change -> {
             keyHashes.add(Hashing.hashBytes(change.key));
             if (!change.isDelete()) {
-                consumer.accept(row.wrap(change.getImage()));
+                RowStub stub = RowStub.findStub(row.wrap(change.getImage()));
+                consumer.accept(stub == null ? row : stub.wrapValues(row));
             }
         });
         long[] sorted = keyHashes.build().toArray();
@@ -119,16 +119,13 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private long scanStoredRows(int table, TableMapping mapping, long[] pendingKeyHashes, Consumer<Row> consumer)
             throws SQLException {
         RowReader row = new RowReader(mapping.table().columns());
-        RowMapper<byte[]> decoder = reader.getRowStatements()
-                .getCodec()
-                .createDecoder(schema, table, BoundTable.listIndexes(mapping.columns()));
         long[] rowCount = new long[1];
         String sql = "SELECT " + SqlText.joinEach(mapping.columns(), ", ", ColumnMapping::expression) + " FROM "
                 + mapping.local().name().toSql();
-        reader.getSession().scanRows(sql, result -> {
+        reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();
             rowCount[0]++;
-            row.wrap(decoder.mapRow(result));
+            row.wrap(image);
             if (pendingKeyHashes.length == 0
                     || Arrays.binarySearch(
                                     pendingKeyHashes, Hashing.hashBytes(RowWriter.encodeKey(mapping.table(), row)))

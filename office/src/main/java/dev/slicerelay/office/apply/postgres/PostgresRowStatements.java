@@ -2,11 +2,14 @@ package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.RowStatements;
@@ -16,9 +19,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
 
 /** PostgreSQL's row statements: COPY for inserts, and one statement over unnested text arrays for everything else. */
 final class PostgresRowStatements implements RowStatements {
@@ -43,7 +49,7 @@ final class PostgresRowStatements implements RowStatements {
                         + ") OVERRIDING SYSTEM VALUE SELECT "
                         + SqlText.joinRange(values.size(), ", ", index -> formatValue(values, index))
                         + " FROM " + formatArrays(values);
-        return bindArrays(sql, values, rows).executeUpdate();
+        return executeUpdate(sql, values, rows);
     }
 
     @Override
@@ -59,10 +65,7 @@ final class PostgresRowStatements implements RowStatements {
         for (int index = 0; index < rows.size(); index++) {
             format.writeLine(rows.getRow(index), text);
         }
-        CopyIn copy = dialect.getSession()
-                .getConnection()
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
+        CopyIn copy = getCopyManager()
                 .copyIn("COPY " + table.getSqlName() + " ("
                         + SqlText.joinEach(table.getWritableColumns(), ", ", table::getSqlColumn) + ") FROM STDIN");
         copy.writeToCopy(text.getArray(), 0, text.size());
@@ -76,7 +79,7 @@ final class PostgresRowStatements implements RowStatements {
         String sql = "UPDATE " + table.getSqlName() + " SET " + formatEqualities(values, 0, columns.size(), ", ")
                 + " FROM " + formatArrays(values) + " WHERE "
                 + formatEqualities(values, columns.size(), values.size(), " AND ");
-        return bindArrays(sql, values, rows).executeUpdate();
+        return executeUpdate(sql, values, rows);
     }
 
     @Override
@@ -84,7 +87,7 @@ final class PostgresRowStatements implements RowStatements {
         List<Lookup.Match> values = table.getRowLookup().matches();
         String sql = "DELETE FROM " + table.getSqlName() + " USING " + formatArrays(values) + " WHERE "
                 + formatEqualities(values, 0, values.size(), " AND ");
-        return bindArrays(sql, values, keys).executeUpdate();
+        return executeUpdate(sql, values, keys);
     }
 
     @Override
@@ -101,6 +104,49 @@ final class PostgresRowStatements implements RowStatements {
             while (result.next()) {
                 consumer.accept(result.getInt("_slicerelay_position") - 1, result);
             }
+        }
+    }
+
+    /** Unlike a cursor, COPY needs no fetch size, which would have to be chosen before the rows' sizes are known. */
+    @Override
+    public void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException {
+        CopyText format = CopyText.forRows(schema, table);
+        RowDecoder decoder = codec.createDecoder(
+                schema, table, BoundTable.listIndexes(schema.getTable(table).columns()));
+        CopyOut copy = getCopyManager().copyOut("COPY (" + sql + ") TO STDOUT");
+        try {
+            for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+                consumer.accept(decodeLine(format, decoder, line));
+            }
+        } finally {
+            if (copy.isActive()) {
+                // The next statement would wait for the end of the COPY.
+                dialect.close();
+            }
+        }
+    }
+
+    private static byte[] decodeLine(CopyText format, RowDecoder decoder, byte[] line) throws SQLException {
+        try {
+            return format.parseLine(line);
+        } catch (MalformedDataException e) {
+            // Only the decoder can represent the invalid value, as a surrogate.
+            List<@Nullable String> fields = format.splitLine(line);
+            return decoder.decodeValues(fields::get);
+        }
+    }
+
+    private CopyManager getCopyManager() throws SQLException {
+        return dialect.getSession().getConnection().unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    private int executeUpdate(String sql, List<Lookup.Match> values, RowBatch rows) throws SQLException {
+        PreparedStatement statement = bindArrays(sql, values, rows);
+        try {
+            return statement.executeUpdate();
+        } finally {
+            // A cached statement would keep its values on the heap.
+            statement.clearParameters();
         }
     }
 

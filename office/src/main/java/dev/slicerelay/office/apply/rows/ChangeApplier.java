@@ -11,17 +11,15 @@ import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
-import dev.slicerelay.office.apply.sql.BatchSizer;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +44,7 @@ public final class ChangeApplier {
     private final ApplyMode mode;
     private final ChangeWriter writer;
     private final ReferenceChecker checker;
-    private final Map<Integer, BatchSizer> batchSizers = new HashMap<>();
+
     private final SqlSession.SqlAction indexNewTables;
     private @Nullable BulkLoad bulkLoad;
     /** The cycle whose inserts and updates are arriving, or -1. */
@@ -95,10 +93,17 @@ public final class ChangeApplier {
         if (chunk.rowCount() == 0) {
             return;
         }
-        RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
         BoundTable table = schema.getTable(chunk.table());
         boolean isDelete = chunk.operation() == Operation.DELETE;
         enterCycle(isDelete ? -1 : schema.getCycle(chunk.table()));
+        byte[] stub = RowStub.findImage(chunk);
+        if (stub != null) {
+            Change change = new Change(chunk.table(), RowWriter.extractKey(table.getTable(), stub), stub);
+            supersedePendingChange(table, change);
+            applyChanges(table, List.of(change));
+            return;
+        }
+        RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
         if (table.allowsDirect(chunk.operation())
                 && !isNearPendingChanges(table, isDelete, rows)
                 && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk))) {
@@ -227,21 +232,10 @@ public final class ChangeApplier {
             }
             return;
         }
-        BatchSizer sizer = batchSizers.computeIfAbsent(table.getIndex(), _ -> new BatchSizer());
-        for (int start = 0; start < changes.size(); ) {
-            List<Change> batch = changes.subList(start, Math.min(start + sizer.getRowCount(), changes.size()));
-            applyBatch(table, batch);
-            sizer.recordBatch(batch.stream()
-                    .mapToInt(change -> change.storedImage == null ? 0 : change.storedImage.length)
-                    .max()
-                    .orElseThrow());
-            batch.forEach(change -> change.storedImage = null);
-            start += batch.size();
-        }
+        writer.readStoredImages(table, changes, batch -> applyBatch(table, batch));
     }
 
     private void applyBatch(BoundTable table, List<Change> changes) throws SQLException {
-        writer.readStoredImages(table, changes);
         if (changes.stream().anyMatch(change -> change.storedImage != null && change.needsWrite())) {
             createPostponedIndexes();
         }

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.rows;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.RowBatch;
@@ -12,6 +13,8 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowStub;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of one transaction, and marks those that the database refuses. */
 public final class ChangeWriter {
+
+    private static final int MAX_STORED_BYTES = 256 * 1024;
 
     private final Dialect dialect;
     private final RowStatements statements;
@@ -75,23 +80,14 @@ public final class ChangeWriter {
         return count == rows.size();
     }
 
-    /** Sets {@link Change#storedImage}. */
-    public void readStoredImages(BoundTable table, List<Change> changes) throws SQLException {
+    /** Sets {@link Change#storedByteCount}. */
+    public void readStoredSizes(BoundTable table, List<Change> changes) throws SQLException {
         isolateRefusals(
                 changes,
                 batch -> statements.findMatches(
-                        table.getRowLookup(), table.createKeyBatch(batch, change -> change.key), (index, result) -> {
-                            Change change = batch.get(index);
-                            byte[] stored = table.getRowDecoder().mapRow(result);
-                            // A key that is equal but not identical belongs to the row that has replaced the one to
-                            // delete.
-                            if (!change.isDelete()
-                                    || Arrays.equals(
-                                            change.key,
-                                            RowWriter.encodeKey(table.getTable(), table.parseImage(stored)))) {
-                                change.storedImage = stored;
-                            }
-                        }),
+                        table.getSizeLookup(),
+                        table.createKeyBatch(batch, change -> change.key),
+                        (index, result) -> batch.get(index).storedByteCount = sumColumns(result)),
                 (change, error) -> {
                     // A data exception means that the table cannot hold the key, so there is no row to delete.
                     if (!change.isDelete()
@@ -101,8 +97,53 @@ public final class ChangeWriter {
                 });
     }
 
+    private static long sumColumns(ResultSet result) throws SQLException {
+        long sum = 0;
+        for (int column = result.getMetaData().getColumnCount(); column > 0; column--) {
+            sum += result.getLong(column);
+        }
+        return sum;
+    }
+
+    /** Passes {@code changes} to {@code consumer} in parts of bounded size. {@link Change#storedImage} is set during each call. */
+    void readStoredImages(BoundTable table, List<Change> changes, SqlConsumer<List<Change>> consumer)
+            throws SQLException {
+        changes.forEach(change -> change.storedImage = null);
+        readStoredSizes(table, changes);
+        for (int end = 0; end < changes.size(); ) {
+            int start = end;
+            for (long byteCount = 0; end < changes.size() && byteCount < MAX_STORED_BYTES; end++) {
+                byteCount += changes.get(end).storedByteCount;
+            }
+            List<Change> part = changes.subList(start, end);
+            setStoredImages(table, Change.selectMatching(part, change -> change.storedByteCount > 0));
+            consumer.accept(part);
+            part.forEach(change -> change.storedImage = null);
+        }
+    }
+
+    private void setStoredImages(BoundTable table, List<Change> changes) throws SQLException {
+        statements.findMatches(
+                table.getRowLookup(), table.createKeyBatch(changes, change -> change.key), (index, result) -> {
+                    Change change = changes.get(index);
+                    byte[] stored = table.getRowDecoder().mapRow(result);
+                    // A key that is equal but not identical belongs to the row that has replaced the one to delete.
+                    if (!change.isDelete()
+                            || Arrays.equals(change.key, RowWriter.extractKey(table.getTable(), stored))) {
+                        change.storedImage = stored;
+                    }
+                });
+    }
+
     /** Writes the changes that {@link Change#needsWrite}, and sets the blockage of each refused one. */
     void writeChanges(BoundTable table, List<Change> changes) throws SQLException {
+        RowReader row = new RowReader(table.getTable().columns());
+        for (Change change : changes) {
+            RowStub stub = change.isDelete() ? null : RowStub.findStub(row.wrap(change.getImage()));
+            if (stub != null) {
+                change.blockage = Blockage.forRefusal(stub.formatReason(), true);
+            }
+        }
         isolateRefusals(
                 Change.selectMatching(changes, Change::needsWrite),
                 batch -> writeBatch(table, batch),

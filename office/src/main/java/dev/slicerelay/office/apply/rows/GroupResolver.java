@@ -64,7 +64,10 @@ final class GroupResolver {
         if (tables.isEmpty()) {
             return;
         }
-        forEachActive(tables, change -> true, this::prepareChanges);
+        forEachActive(
+                tables,
+                change -> true,
+                (table, changes) -> writer.readStoredImages(table, changes, batch -> prepareChanges(table, batch)));
         forEachActive(tables, change -> !change.isDelete(), (table, changes) -> {
             checker.checkPendingParents(table, changes);
             dependencies.removeBlocked(changes);
@@ -85,8 +88,6 @@ final class GroupResolver {
     }
 
     private void prepareChanges(BoundTable table, List<Change> changes) throws SQLException {
-        changes.forEach(change -> change.storedImage = null);
-        writer.readStoredImages(table, changes);
         for (Change change : changes) {
             pending.saveStoredImage(change);
             if (change.needsWrite()) {

@@ -7,8 +7,10 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,34 +52,47 @@ public final class OrphanEvictor {
                     || !uncheckedKeys.contains(link.reference().getForeignKey()));
             uncheckedKeys.removeIf(key -> key.childTable() == table.getIndex());
             dialect.deferForeignKeys();
-            dialect.getSession()
-                    .scanRows("SELECT " + table.getRowLookup().outputs() + " FROM " + table.getSqlName(), result -> {
-                        byte[] image = table.getRowDecoder().mapRow(result);
-                        batch.add(new Change(
-                                table.getIndex(),
-                                RowWriter.encodeKey(table.getTable(), table.parseImage(image)),
-                                image));
-                        batchBytes += image.length;
-                        if (batchBytes >= MAX_BATCH_BYTES) {
-                            checkBatch(table, links);
-                        }
-                    });
+            dialect.getSession().scanRows(formatScan(table, links), result -> {
+                byte[] image = table.getRowDecoder().mapRow(result);
+                batch.add(new Change(
+                        table.getIndex(), RowWriter.encodeKey(table.getTable(), table.parseImage(image)), image));
+                batchBytes += image.length;
+                if (batchBytes >= MAX_BATCH_BYTES) {
+                    checkBatch(table, links);
+                }
+            });
             checkBatch(table, links);
         }
+    }
+
+    /** Selects the key and the referencing columns, and NULL for the others, which may be large. */
+    private static String formatScan(BoundTable table, List<ParentLink> links) {
+        Set<Integer> columns = new HashSet<>(table.getTable().keyColumns());
+        links.forEach(link -> link.lookup().matches().forEach(match -> columns.add(match.valueIndex())));
+        return "SELECT "
+                + SqlText.joinRange(
+                        table.getTable().columns().size(),
+                        ", ",
+                        column -> columns.contains(column) ? table.getSqlColumn(column) : "NULL")
+                + " FROM " + table.getSqlName();
     }
 
     private void checkBatch(BoundTable table, List<ParentLink> links) throws SQLException {
         checker.checkParentsExist(table, links, batch);
         for (Change orphan : Change.selectMatching(batch, change -> change.blockage != null)) {
-            evictRow(table, orphan);
+            Change delete = new Change(orphan.table, orphan.key, null);
+            writer.readStoredImages(table, List.of(delete), _ -> evictRow(table, delete, orphan.getBlockage()));
         }
         batch.clear();
         batchBytes = 0;
     }
 
-    private void evictRow(BoundTable table, Change orphan) throws SQLException {
-        Change delete = new Change(orphan.table, orphan.key, null);
-        writer.readStoredImages(table, List.of(delete));
+    private void evictRow(BoundTable table, Change delete, Blockage blockage) throws SQLException {
+        if (delete.storedImage == null) {
+            return;
+        }
+        Change orphan = new Change(delete.table, delete.key, delete.storedImage);
+        orphan.blockage = blockage;
         checker.checkChildren(table, List.of(delete), ReferenceChecker.Timing.BEFORE_GROUP_WRITE);
         writer.writeChanges(table, List.of(delete));
         if (delete.blockage != null) {

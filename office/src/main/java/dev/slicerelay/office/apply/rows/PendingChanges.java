@@ -253,7 +253,7 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     /** Makes the exception table equal to these changes, which must all be blocked. Returns whether it differed. */
-    public boolean saveChanges(StateTables tables, SqlConsumer<List<Change>> storedImageReader) throws SQLException {
+    public boolean saveChanges(StateTables tables, SqlConsumer<List<Change>> storedSizeReader) throws SQLException {
         SqlSession sql = getSession();
         long initialWriteCount = tables.getExceptionWriteCount();
         List<Integer> removed;
@@ -277,7 +277,7 @@ public final class PendingChanges implements AutoCloseable {
                     }
                 }
                 if (!modified.isEmpty()) {
-                    storedImageReader.accept(modified);
+                    storedSizeReader.accept(modified);
                     tables.putExceptions(schema, modified);
                 }
             });

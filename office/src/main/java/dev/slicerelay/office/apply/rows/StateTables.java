@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.ExceptionEntry.State;
@@ -28,7 +29,10 @@ public final class StateTables {
     private static final int FORMAT_VERSION = 1;
     private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
     private static final String SELECT_CHANGE =
-            "SELECT id, table_index, row_key, image, NULL, state, reason, blocker, definite FROM _slicerelay_exception";
+            "SELECT id, table_index, row_key, %s, NULL, state, reason, blocker, definite, length(image) FROM _slicerelay_exception";
+
+    /** A scan reads each larger image with a query of its own. */
+    private static final int MAX_SCANNED_IMAGE_BYTES = 4096;
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -144,7 +148,7 @@ public final class StateTables {
                             escapeText(blockage.blocker()),
                             blockage.definite(),
                             escapeText(Labels.formatLabel(schema.getTable(change.table), change.key)),
-                            change.storedImage != null)
+                            change.storedByteCount > 0)
                     .addBatch();
         }
         executeBatch(PUT_EXCEPTION, changes.size());
@@ -158,13 +162,24 @@ public final class StateTables {
     }
 
     public void scanExceptions(SqlConsumer<Change> consumer) throws SQLException {
-        session.scanRows(SELECT_CHANGE, result -> consumer.accept(readChange(result, this::unescapeText)));
+        scanChanges("", consumer);
     }
 
     public void scanExceptions(int table, SqlConsumer<Change> consumer) throws SQLException {
+        scanChanges(" WHERE table_index = " + table, consumer);
+    }
+
+    private void scanChanges(String condition, SqlConsumer<Change> consumer) throws SQLException {
+        String smallImage = "CASE WHEN length(image) <= " + MAX_SCANNED_IMAGE_BYTES + " THEN image END";
+        String lookupSql = SELECT_CHANGE.replace("%s", "image") + " WHERE id = ?";
+        RowMapper<Change> mapper = result -> readChange(result, this::unescapeText);
         session.scanRows(
-                SELECT_CHANGE + " WHERE table_index = " + table,
-                result -> consumer.accept(readChange(result, this::unescapeText)));
+                SELECT_CHANGE.replace("%s", smallImage) + condition,
+                result -> consumer.accept(
+                        result.getLong(10) <= MAX_SCANNED_IMAGE_BYTES
+                                ? mapper.mapRow(result)
+                                : session.queryList(lookupSql, mapper, result.getInt(1))
+                                        .getFirst()));
     }
 
     public OfficeDatabase.ExceptionPage readExceptionPage(Schema schema, long cursor, int limit) throws SQLException {

@@ -15,6 +15,7 @@ import org.sqlite.core.CoreStatement;
 /** A JDBC connection with a bounded cache of prepared statements. Not thread-safe. */
 public final class SqlSession implements AutoCloseable {
     private static final int MAX_CACHED_STATEMENTS = 192;
+    private static final int FETCH_ROW_COUNT = 512;
 
     private final Connection connection;
     private final LinkedHashMap<String, PreparedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
@@ -83,32 +84,16 @@ public final class SqlSession implements AutoCloseable {
         return !queryList(sql + " LIMIT 1", result -> true, parameters).isEmpty();
     }
 
-    /** Streams a result of any size. */
+    /** Streams any number of rows. They must be small, because the driver may buffer {@link #FETCH_ROW_COUNT}. */
     public void scanRows(String sql, SqlConsumer<ResultSet> consumer) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            BatchSizer sizer = new BatchSizer();
-            int unreadRowCount = sizer.getRowCount();
-            statement.setFetchSize(unreadRowCount);
+            statement.setFetchSize(FETCH_ROW_COUNT);
             try (ResultSet result = statement.executeQuery(sql)) {
                 while (result.next()) {
                     consumer.accept(result);
-                    if (--unreadRowCount == 0) {
-                        sizer.recordBatch(countRowBytes(result));
-                        unreadRowCount = sizer.getRowCount();
-                        result.setFetchSize(unreadRowCount);
-                    }
                 }
             }
         }
-    }
-
-    private static long countRowBytes(ResultSet result) throws SQLException {
-        long byteCount = 0;
-        for (int column = result.getMetaData().getColumnCount(); column > 0; column--) {
-            byte[] value = result.getBytes(column);
-            byteCount += value == null ? 0 : value.length;
-        }
-        return byteCount;
     }
 
     /** Returns the cached statement for {@code sql} with {@code parameters} set. */

@@ -2,9 +2,11 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -107,6 +110,13 @@ final class SqliteRowStatements implements RowStatements {
                 + ",?".repeat(PARAMETERS_PER_STATEMENT - 1) + ")";
         return executeRange(sql, parameters, 0, multiRowEnd, PARAMETERS_PER_STATEMENT)
                 + executeRange(prefix + formatKeyCondition(table), parameters, multiRowEnd, keys.size(), 1);
+    }
+
+    @Override
+    public void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException {
+        RowDecoder decoder = codec.createDecoder(
+                schema, table, BoundTable.listIndexes(schema.getTable(table).columns()));
+        session.scanRows(sql, result -> consumer.accept(decoder.mapRow(result)));
     }
 
     @Override

@@ -107,19 +107,19 @@ class PostgresOfficeTest {
     }
 
     @Test
-    void checksDeletesOfLargeRowsInSmallBatches() throws SQLException {
+    void readsLargeRowsOneAtATimeAfterSmallOnes() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("scan: id bigint; body text"));
         office.deliverChanges();
         office.executeSql(
-                "INSERT INTO scan SELECT generate_series(1, 40), repeat('x', 300000)",
+                "INSERT INTO scan SELECT n, repeat('x', CASE WHEN n > 400 THEN 300000 END) FROM generate_series(1, 440) n",
                 "CREATE TABLE note (scan_id bigint REFERENCES scan ON DELETE CASCADE)",
                 "CREATE TABLE batch (row_count bigint)",
-                "CREATE FUNCTION record_batch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO batch SELECT count(*) FROM deleted; RETURN NULL; END'",
+                "CREATE FUNCTION record_batch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO batch SELECT count(body) FROM deleted; RETURN NULL; END'",
                 "CREATE TRIGGER record_batch AFTER DELETE ON scan REFERENCING OLD TABLE deleted EXECUTE FUNCTION record_batch()");
         office.deliverChanges(
-                IntStream.rangeClosed(1, 40).mapToObj(id -> "-scan|" + id).toList());
-        assertThat(office.queryRows("SELECT sum(row_count), max(row_count) <= 16 FROM batch"))
-                .containsExactly("40|t");
+                IntStream.rangeClosed(1, 440).mapToObj(id -> "-scan|" + id).toList());
+        assertThat(office.queryRows("SELECT sum(row_count), max(row_count) FROM batch"))
+                .containsExactly("40|1");
     }
 
     @Test
