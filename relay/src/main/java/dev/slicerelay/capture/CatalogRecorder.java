@@ -25,13 +25,13 @@ final class CatalogRecorder {
     private CatalogRecorder() {}
 
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
-    static void recordCatalog(Source source, Duration retryTimeout) throws SQLException {
+    static void recordCatalog(Source source, RetryLimit limit) throws SQLException {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source);
                 Connection writer = source.openConnection()) {
-            Triggers triggers = new Triggers(writer, retryTimeout);
+            Triggers triggers = new Triggers(writer, limit);
             boolean recorded = false;
             while (!recorded) {
-                recorded = Retries.retryConflicts(retryTimeout, _ -> {
+                recorded = Retries.retryConflicts(limit.timeout(), _ -> {
                     snapshot.rollback();
                     return appendState(snapshot, triggers);
                 });

@@ -37,6 +37,7 @@ public final class ChangeFeed implements AutoCloseable {
     private final ChangeSink sink;
     private final FeedCursor.Context context;
     private final JournalMaintainer maintainer;
+private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, this::requireOpen);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicBoolean rebuildRequested = new AtomicBoolean();
     private volatile @Nullable Thread thread;
@@ -63,11 +64,7 @@ public final class ChangeFeed implements AutoCloseable {
         this.source = source;
         this.sink = sink;
         maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
-        context = new FeedCursor.Context(source, sink, options.spillDirectory(), new CopyPreemptions(), () -> {
-            if (isClosed()) {
-                throw new CancellationException("the change feed is closed");
-            }
-        });
+        context = new FeedCursor.Context(source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
     }
 
     /**
@@ -98,7 +95,13 @@ public final class ChangeFeed implements AutoCloseable {
         return closed.getCount() == 0;
     }
 
-    private void runFeed() {
+    private void requireOpen() {
+if (isClosed()) {
+throw new CancellationException("the change feed is closed");
+}
+}
+
+private void runFeed() {
         String settings = FileOperations.readResource(ChangeFeed.class, "feed-settings.sql");
         while (!isClosed()) {
             try (Connection connection = CaptureConnections.openConnection(source, settings)) {
@@ -156,7 +159,7 @@ public final class ChangeFeed implements AutoCloseable {
             }
             maintainer.finishRead(current.getHorizonNumber());
             if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {
-                CatalogRecorder.recordCatalog(source, FeedCursor.RETRY_TIMEOUT);
+                CatalogRecorder.recordCatalog(source, retryLimit);
             }
             if (confirmations.confirmPoll(connection, poll, startNanos, sink) && !lastFailure.isEmpty()) {
                 LOG.info("Capture has resumed at horizon {}", current.getHorizonNumber());

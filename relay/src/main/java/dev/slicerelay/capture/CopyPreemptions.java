@@ -10,13 +10,18 @@ import java.time.Duration;
  * so that frequent DDL cannot prevent every copy from completing. Owned by the capture thread.
  */
 final class CopyPreemptions {
-    private long definitionId;
+    private final RetryLimit retryLimit;
+private long definitionId;
     private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
 
-    /** Runs {@code copy} at a new pinned horizon. */
+    CopyPreemptions(RetryLimit retryLimit) {
+this.retryLimit = retryLimit;
+}
+
+/** Runs {@code copy} at a new pinned horizon. */
     <T> T runCopy(Source source, PinnedHorizon.Reader<T> copy) throws SQLException {
         try {
-            T result = PinnedHorizon.runPinned(source, FeedCursor.RETRY_TIMEOUT, waitLimit, pinned -> {
+            T result = PinnedHorizon.runPinned(source, retryLimit, waitLimit, pinned -> {
                 if (pinned.getDefinition().id() != definitionId) {
                     definitionId = pinned.getDefinition().id();
                     waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;

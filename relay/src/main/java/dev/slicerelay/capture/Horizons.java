@@ -12,7 +12,7 @@ import java.util.Optional;
 
 /** Reads and extends the source's sequence of horizons. */
 public final class Horizons {
-    static final Duration COMMAND_RETRY_TIMEOUT = Duration.ofSeconds(30);
+    static final RetryLimit COMMAND_RETRY_LIMIT = new RetryLimit(Duration.ofSeconds(30));
 
     private static final String POLL = FileOperations.readResource(Horizons.class, "poll-horizon.sql");
     private static final String INSERT_NEXT =
@@ -60,9 +60,9 @@ public final class Horizons {
     /** Returns a new horizon that includes every transaction that committed before the call. Needs no relay. */
     public static Position appendHorizon(Source source) throws SQLException {
         Installation.requireInstalled(source);
-        return Retries.retryConflicts(COMMAND_RETRY_TIMEOUT, failureCount -> {
+        return Retries.retryConflicts(COMMAND_RETRY_LIMIT.timeout(), failureCount -> {
             if (failureCount > 0) {
-                CatalogRecorder.recordCatalog(source, COMMAND_RETRY_TIMEOUT);
+                CatalogRecorder.recordCatalog(source, COMMAND_RETRY_LIMIT);
             }
             try (Connection connection = source.getConnection()) {
                 return insertHorizon(connection, "pg_current_snapshot()" + FROM_LATEST_IF_CATALOG_MATCHES)

@@ -17,8 +17,9 @@ import java.util.stream.Collectors;
 /** Creates, changes and removes capture in a source while its writers keep working. */
 public final class Installer {
     private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(10);
-    private static final List<String> SCHEMA_SCRIPTS =
-            List.of("create-tables.sql", "create-trigger-functions.sql", "create-horizon-functions.sql");
+    private static final RetryLimit RETRY_LIMIT = new RetryLimit(LOCK_RETRY_TIMEOUT);
+private static final List<String> SCHEMA_SCRIPTS =
+            List.of("create-tables.sql", "create-trigger-functions.sql", "create-trigger-change-functions.sql", "create-horizon-functions.sql");
 
     private final Source source;
 
@@ -45,14 +46,14 @@ public final class Installer {
             }
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
             // unavailable.
-            Triggers triggers = new Triggers(connection, LOCK_RETRY_TIMEOUT);
+            Triggers triggers = new Triggers(connection, RETRY_LIMIT);
             long[] tableIds = Triggers.getTableIds(compilation.definition());
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
             Sql.executeUpdate(connection, """
                     UPDATE slicerelay.installation SET rules = new_rules, bindings = new_bindings, rules_revision = rules_revision + 1
                     FROM (VALUES (?, ?)) input(new_rules, new_bindings)
                     WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)""", rules.getText(), compilation.bindings());
-            CatalogRecorder.recordCatalog(source, LOCK_RETRY_TIMEOUT);
+            CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
             return compilation.definition();
         }
@@ -67,7 +68,7 @@ public final class Installer {
             // Without rules, running relays stop instead of recreating the triggers.
             Sql.executeUpdate(
                     connection, "UPDATE slicerelay.installation SET rules = NULL, rules_revision = rules_revision + 1");
-            new Triggers(connection, LOCK_RETRY_TIMEOUT)
+            new Triggers(connection, RETRY_LIMIT)
                     .dropTriggers(Triggers.findOtherCapturedTables(connection, new long[0]));
             Sql.executeScript(connection, "SET lock_timeout = '200ms'");
             Retries.retryConflicts(

@@ -54,18 +54,18 @@ public final class PinnedHorizon {
 
     /** Runs {@code reader} at a new horizon. Its queries have no timeout. */
     public static <T> T runPinned(Source source, Reader<T> reader) throws SQLException {
-        return runPinned(source, Horizons.COMMAND_RETRY_TIMEOUT, LockWatchdog.DEFAULT_WAIT_LIMIT, pinned -> {
+        return runPinned(source, Horizons.COMMAND_RETRY_LIMIT, LockWatchdog.DEFAULT_WAIT_LIMIT, pinned -> {
             pinned.connection.setNetworkTimeout(Runnable::run, 0);
             return reader.readHorizon(pinned);
         });
     }
 
-    static <T> T runPinned(Source source, Duration retryTimeout, Duration waitLimit, Reader<T> reader)
+    static <T> T runPinned(Source source, RetryLimit retryLimit, Duration waitLimit, Reader<T> reader)
             throws SQLException {
         Connection snapshot = CaptureConnections.openSnapshotConnection(source);
         return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
             try {
-                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryTimeout));
+                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryLimit));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -73,12 +73,12 @@ public final class PinnedHorizon {
     }
 
     private static PinnedHorizon pinHorizon(
-            Source source, Connection snapshot, LockWatchdog watchdog, Duration retryTimeout) throws SQLException {
+            Source source, Connection snapshot, LockWatchdog watchdog, RetryLimit retryLimit) throws SQLException {
         try (Connection writer = source.openConnection()) {
             Installation.readRules(writer);
-            return Retries.retryConflicts(retryTimeout, failureCount -> {
+            return Retries.retryConflicts(retryLimit.timeout(), failureCount -> {
                 if (Horizons.readCandidate(writer).isEmpty()) {
-                    CatalogRecorder.recordCatalog(source, retryTimeout);
+                    CatalogRecorder.recordCatalog(source, retryLimit);
                 }
                 try {
                     return pinSnapshot(snapshot, watchdog, writer, failureCount >= FAILURES_BEFORE_RESERVATION);

@@ -121,39 +121,3 @@ CREATE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql ST
         WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay'))
     FROM slicerelay.list_relations(root) id, slicerelay.get_trigger_level(root) required_level
 $$;
-
--- The first lock blocks no writer, and waits long enough for PostgreSQL to cancel an autovacuum of the table.
--- Later locks of the transaction, which do block writers, wait for timeout_millis.
-CREATE FUNCTION slicerelay.prepare_trigger_change(root regclass, timeout_millis integer) RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM set_config('lock_timeout', (setting::integer + 500)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout';
-    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', root);
-    PERFORM set_config('lock_timeout', timeout_millis::text, true);
-END $$;
-
--- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
-CREATE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    trigger_name text;
-BEGIN
-    PERFORM slicerelay.prepare_trigger_change(root, timeout_millis);
-    IF slicerelay.is_captured(root) THEN
-        RETURN;
-    END IF;
-    SELECT coalesce(min(name), 'slicerelay_capture_' || root::oid) INTO trigger_name
-    FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay';
-    EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
-        FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root));
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name);
-END $$;
-
-CREATE FUNCTION slicerelay.drop_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    trigger_name text;
-BEGIN
-    PERFORM slicerelay.prepare_trigger_change(root, timeout_millis);
-    FOR trigger_name IN SELECT name FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned LOOP
-        EXECUTE format('DROP TRIGGER %I ON %s', trigger_name, root);
-    END LOOP;
-END $$;

@@ -1,0 +1,18 @@
+package dev.slicerelay.capture;
+
+import java.time.Duration;
+
+/**
+ * How long work on the source is retried.
+ *
+ * @param cancellationCheck throws {@link CancellationException} once the caller no longer needs the result
+ */
+record RetryLimit(Duration timeout, Runnable cancellationCheck) {
+    RetryLimit(Duration timeout) {
+        this(timeout, () -> {});
+    }
+
+    RetryLimit withTimeout(Duration newTimeout) {
+        return new RetryLimit(newTimeout, cancellationCheck);
+    }
+}
