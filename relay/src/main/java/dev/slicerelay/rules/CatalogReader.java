@@ -138,7 +138,10 @@ final class CatalogReader {
 
     private SourceColumn readColumn(ResultSet row) throws SQLException {
         SourceType type = new SourceType(
-                row.getString("type_name"), row.getBoolean("composite"), readStrings(row, "enum_labels"));
+                row.getString("type_name"),
+                row.getBoolean("composite"),
+                row.getBoolean("has_object_names"),
+                readStrings(row, "enum_labels"));
         // A numeric's modifier is 4 plus the precision in the high 16 bits and a signed scale in the low 11 bits.
         int modifier = row.getInt("modifier") - 4;
         int scale = (modifier << 21) >> 21;

@@ -192,14 +192,14 @@ final class SchemaBuilder {
 
     private void requireStableValues(SourceTable table, Origin origin) {
         getIncludedColumns(table)
-                .filter(column -> column.type().isObjectName())
+                .filter(column -> column.type().hasObjectNames())
                 .findFirst()
                 .ifPresent(column -> {
                     throw origin.createError(
                             table,
                             "has the column " + column.name() + " of type "
                                     + column.type().name()
-                                    + ", whose value changes without a write when the object is renamed; change it to text, or list it under exclude_columns");
+                                    + ", whose value changes without a write when an object that it names is renamed; change it to text, or list it under exclude_columns");
                 });
     }
 

@@ -8,9 +8,10 @@ import java.util.Set;
  * A source type, after domains are resolved.
  *
  * @param name the SQL name, without a type modifier
+ * @param hasObjectNames whether the text of a value, or of a part of it, is the current name of a catalog object
  * @param enumLabels the labels of an enum in their sort order; empty for other types
  */
-record SourceType(String name, boolean composite, List<String> enumLabels) {
+record SourceType(String name, boolean composite, boolean hasObjectNames, List<String> enumLabels) {
     private static final Set<String> STRING_TYPES = Set.of("text", "character varying", "bpchar", "name");
     private static final Set<String> CANONICAL_TEXT_TYPES = Set.of(
             "uuid",
@@ -38,7 +39,7 @@ record SourceType(String name, boolean composite, List<String> enumLabels) {
             "uuid[]");
 
     static SourceType forName(String name) {
-        return new SourceType(name, false, List.of());
+        return new SourceType(name, false, false, List.of());
     }
 
     /** Returns the kind of this type's values when no precision is declared. */
@@ -61,12 +62,6 @@ record SourceType(String name, boolean composite, List<String> enumLabels) {
 
     boolean isString() {
         return STRING_TYPES.contains(name);
-    }
-
-    /** Returns whether the text of a value is the current name of a catalog object. */
-    boolean isObjectName() {
-        return name.matches(
-                "(aclitem|reg(class|collation|config|dictionary|namespace|oper|operator|proc|procedure|role|type))(\\[])?");
     }
 
     boolean isExactNumber() {

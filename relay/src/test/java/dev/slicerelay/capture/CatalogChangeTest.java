@@ -184,6 +184,13 @@ class CatalogChangeTest {
     }
 
     @Test
+    void blocksWhileCompositeTypeHasObjectName() {
+        database.execute("ALTER TYPE size ADD ATTRIBUTE unit regtype");
+        assertThat(feed.awaitBlockedReason()).contains("product", "has the column size of type public.size");
+        assertChange("ALTER TYPE size DROP ATTRIBUTE unit", "product");
+    }
+
+    @Test
     void findsChangesMadeWhileStopped() {
         feed.stopFeed();
         database.execute("TRUNCATE price; UPDATE sale SET note = 'stopped'");

@@ -188,6 +188,10 @@ final class RulesCompilerTest {
             ALTER TABLE product ADD "Price" int | the columns price and Price
             ALTER TABLE product ADD origin regclass | has the column origin of type regclass
             ALTER TABLE product ADD owners regrole[] | has the column owners of type regrole[]
+            CREATE TYPE link AS (label text, target regclass); ALTER TABLE product ADD origin link | has the column origin of type public.link
+            CREATE DOMAIN owner AS regrole; ALTER TABLE product ADD owners owner[] | has the column owners of type public.owner[]
+            CREATE TYPE type_range AS RANGE (subtype = regtype); ALTER TABLE product ADD types type_multirange | has the column types of type public.type_multirange
+            CREATE TABLE acl (items aclitem[]); CREATE TYPE history AS (versions acl[]); CREATE DOMAIN acl_log AS history; ALTER TABLE product ADD log acl_log | has the column log of type public.history
             ALTER TABLE product RENAME TO sqlite_product | which office databases reserve
             CREATE EXTENSION citext; ALTER TABLE invoice ALTER code TYPE citext; ALTER TABLE product ALTER code TYPE citext | has type public.citext
             CREATE COLLATION folded (provider = icu, locale = 'und', deterministic = false); ALTER TABLE product ADD a text COLLATE folded UNIQUE, ADD b text COLLATE folded REFERENCES product (a) | nondeterministic collation folded
