@@ -36,6 +36,13 @@ final class InitCommand extends SourceCommand {
                     .install(rules, List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
             new SecurityStore(source).initialize();
         }
+        List<String> readers = new SecurityStore(source).listRestrictedReaders();
+        if (!readers.isEmpty()) {
+            getErrorOutput()
+                    .println(
+                            "Row-level security hides the relays' key from " + Formats.formatList(readers)
+                                    + ". A pg_dump by such a role fails unless it has the option --enable-row-security or the role has BYPASSRLS.");
+        }
         List<String> tables = definition.getOfficeSchema().tables().stream()
                 .map(Table::getDisplayName)
                 .toList();

@@ -44,8 +44,12 @@ abstract class SourceCommand implements Callable<Integer> {
         return spec.commandLine().getOut();
     }
 
+    final PrintWriter getErrorOutput() {
+        return spec.commandLine().getErr();
+    }
+
     final Progress startProgress(String activity) {
-        return new Progress(spec.commandLine().getErr(), activity);
+        return new Progress(getErrorOutput(), activity);
     }
 
     /** Prints {@code value} if {@code --json} is set, and otherwise {@code text}. */

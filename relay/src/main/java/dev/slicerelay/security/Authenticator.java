@@ -1,6 +1,5 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
@@ -32,8 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Authenticator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
-    private static final String OFFER_SECRETS = FileOperations.readResource(Authenticator.class, "offer-secrets.sql");
-    private static final String CONFIRM_TOKENS = FileOperations.readResource(Authenticator.class, "confirm-tokens.sql");
+    private static final String OFFER_SECRETS = Sql.getResource(Authenticator.class, "offer-secrets.sql");
+    private static final String CONFIRM_TOKENS = Sql.getResource(Authenticator.class, "confirm-tokens.sql");
 
     private static final long MIN_REFRESH_INTERVAL_MILLIS = 20;
     private static final long MAX_REFRESH_INTERVAL_MILLIS = 1_000;
@@ -169,7 +168,7 @@ public final class Authenticator implements AutoCloseable {
         flushWrites(connection, OFFER_SECRETS, offers);
         long startNanos = System.nanoTime();
         boolean changed = !Sql.queryRows(
-                        connection, "SELECT revision FROM slicerelay.security", row -> row.getString(1))
+                        connection, Sql.getResource(Authenticator.class, "read-revision.sql"), row -> row.getString(1))
                 .contains(getSettings().revision());
         if (changed) {
             credentials = readCredentials(connection);
@@ -197,7 +196,7 @@ public final class Authenticator implements AutoCloseable {
         SecuritySettings settings = SecurityStore.readSettings(connection);
         List<Credentials.Credential> rows = Sql.queryRows(
                 connection,
-                "SELECT office_id, secret_hash, fingerprint, rotation_nonce, next_secret_hash FROM slicerelay.credential",
+                Sql.getResource(Authenticator.class, "read-credentials.sql"),
                 row -> new Credentials.Credential(
                         row.getString(1), row.getString(2), row.getString(3), row.getString(4), row.getString(5)));
         Map<String, Credentials.Credential> bySecretHash = new HashMap<>();

@@ -1,6 +1,5 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
@@ -10,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Installs, reads and rotates the secrets in the source. Each write is one autocommitted statement. Thread-safe. */
 public final class SecurityStore {
@@ -23,7 +23,7 @@ public final class SecurityStore {
 
     /** Returns an idempotent script that creates the security tables in the existing schema {@code slicerelay}. */
     public static String getInstallScript() {
-        return FileOperations.readResource(SecurityStore.class, "install.sql");
+        return Sql.getResource(SecurityStore.class, "install.sql");
     }
 
     /** Generates the certificate and the shared secrets, unless they exist. Call it after the install script. */
@@ -32,14 +32,12 @@ public final class SecurityStore {
         try (Connection connection = source.getConnection()) {
             Sql.executeUpdate(
                     connection,
-                    "INSERT INTO slicerelay.tls_identity (generation, certificate, private_key)"
-                            + " VALUES (1, ?, ?) ON CONFLICT DO NOTHING",
+                    Sql.getResource(SecurityStore.class, "insert-first-identity.sql"),
                     identity.certificate(),
                     identity.privateKey());
             Sql.executeUpdate(
                     connection,
-                    "INSERT INTO slicerelay.security (installation_id, command_secret, admin_password)"
-                            + " VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+                    Sql.getResource(SecurityStore.class, "insert-secrets.sql"),
                     RANDOM.nextLong(),
                     generateSecret(),
                     generateSecret());
@@ -52,11 +50,21 @@ public final class SecurityStore {
         }
     }
 
+    /** Returns the members of {@code pg_read_all_data} from which the secrets are hidden, and whose pg_dump needs an option. */
+    public List<String> listRestrictedReaders() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return Sql.queryRows(
+                    connection,
+                    Sql.getResource(SecurityStore.class, "read-restricted-readers.sql"),
+                    row -> row.getString(1));
+        }
+    }
+
     /** Generates a new certificate and key, and returns the fingerprint. Each office pins it when next connected. */
     public String rotateCertificate() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
         executeUpdate(
-                "INSERT INTO slicerelay.tls_identity (certificate, private_key) VALUES (?, ?)",
+                Sql.getResource(SecurityStore.class, "insert-identity.sql"),
                 identity.certificate(),
                 identity.privateKey());
         return identity.computeFingerprint();
@@ -65,14 +73,11 @@ public final class SecurityStore {
     /** Replaces the administrator's password and the command secret, and returns the password. */
     public String rotateAdminPassword() throws SQLException {
         String password = generateSecret();
-        executeUpdate(
-                "UPDATE slicerelay.security SET admin_password = ?, command_secret = ?, revision = DEFAULT",
-                password,
-                generateSecret());
+        executeUpdate(Sql.getResource(SecurityStore.class, "rotate-secrets.sql"), password, generateSecret());
         return password;
     }
 
-    int executeUpdate(String sql, Object... parameters) throws SQLException {
+    int executeUpdate(String sql, @Nullable Object... parameters) throws SQLException {
         try (Connection connection = source.getConnection()) {
             return Sql.executeUpdate(connection, sql, parameters);
         }
@@ -82,7 +87,7 @@ public final class SecurityStore {
     static SecuritySettings readSettings(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                         connection,
-                        "SELECT installation_id, command_secret, admin_password, revision FROM slicerelay.security",
+                        Sql.getResource(SecurityStore.class, "read-secrets.sql"),
                         row -> new SecuritySettings(
                                 row.getLong(1),
                                 HexFormat.of().parseHex(row.getString(2)),
@@ -102,7 +107,7 @@ public final class SecurityStore {
     private static List<TlsIdentity> readIdentities(Connection connection) throws SQLException {
         return Sql.queryRows(
                 connection,
-                "SELECT certificate, private_key FROM slicerelay.tls_identity ORDER BY generation",
+                Sql.getResource(SecurityStore.class, "read-identities.sql"),
                 row -> new TlsIdentity(row.getBytes(1), row.getBytes(2)));
     }
 }

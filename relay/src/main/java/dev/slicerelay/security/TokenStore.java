@@ -17,8 +17,7 @@ import java.util.Optional;
 /** Creates, lists, rotates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
 public final class TokenStore {
     private static final String DATA_EXCEPTION_CLASS = "22";
-    private static final String REQUEST_ROTATION =
-            "UPDATE slicerelay.credential SET rotation_nonce = coalesce(rotation_nonce, gen_random_uuid())";
+    private static final String ROTATE_TOKENS = Sql.getResource(TokenStore.class, "rotate-tokens.sql");
 
     private final Source source;
     private final SecurityStore security;
@@ -64,8 +63,7 @@ public final class TokenStore {
         try (Connection connection = source.getConnection()) {
             return Sql.queryRows(
                     connection,
-                    "SELECT id, office_id, created_at, rotation_nonce IS NOT NULL OR fingerprint <> ?"
-                            + " FROM slicerelay.credential ORDER BY id",
+                    Sql.getResource(TokenStore.class, "list-tokens.sql"),
                     row -> new TokenInfo(
                             row.getLong(1),
                             row.getString(2),
@@ -77,22 +75,22 @@ public final class TokenStore {
 
     /** Revokes the token with {@link TokenInfo#id}, and returns the number of revoked tokens. */
     public int revokeToken(long id) throws SQLException {
-        return security.executeUpdate("DELETE FROM slicerelay.credential WHERE id = ?", id);
+        return security.executeUpdate(Sql.getResource(TokenStore.class, "revoke-token.sql"), id);
     }
 
     /** Revokes every token of an office, and returns their number. */
     public int revokeOfficeTokens(String officeId) throws SQLException {
-        return security.executeUpdate("DELETE FROM slicerelay.credential WHERE office_id = ?", officeId);
+        return security.executeUpdate(Sql.getResource(TokenStore.class, "revoke-office-tokens.sql"), officeId);
     }
 
     /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
     public int rotateOfficeTokens(String officeId) throws SQLException {
-        return security.executeUpdate(REQUEST_ROTATION + " WHERE office_id = ?", officeId);
+        return security.executeUpdate(ROTATE_TOKENS, officeId);
     }
 
     /** As {@link #rotateOfficeTokens}, for every office. */
     public int rotateAllTokens() throws SQLException {
-        return security.executeUpdate(REQUEST_ROTATION);
+        return security.executeUpdate(ROTATE_TOKENS, (Object) null);
     }
 
     private static List<Token> insertTokens(Connection connection, List<String> officeIds) throws SQLException {
@@ -103,8 +101,7 @@ public final class TokenStore {
                 .toList();
         Sql.executeUpdate(
                 connection,
-                "INSERT INTO slicerelay.credential (fingerprint, office_id, secret_hash)"
-                        + " SELECT ?, * FROM unnest(?::text[], ?::text[])",
+                Sql.getResource(TokenStore.class, "insert-tokens.sql"),
                 fingerprint,
                 officeIds.toArray(String[]::new),
                 tokens.stream()

@@ -1,5 +1,6 @@
 package dev.slicerelay.source;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.io.Statements;
 import java.sql.Connection;
@@ -7,12 +8,22 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements on a connection to the source. */
 public final class Sql {
+    private static final Map<String, String> RESOURCES = new ConcurrentHashMap<>();
+
     private Sql() {}
+
+    /** Returns the cached text of the resource {@code name} in the package of {@code owner}. */
+    public static String getResource(Class<?> owner, String name) {
+        return RESOURCES.computeIfAbsent(
+                owner.getPackageName() + "/" + name, _ -> FileOperations.readResource(owner, name));
+    }
 
     /** Runs one or more statements that have no parameters. */
     public static void executeScript(Connection connection, String script) throws SQLException {

@@ -31,6 +31,14 @@ CREATE TABLE IF NOT EXISTS slicerelay.exception_page (
     PRIMARY KEY (office_id, relay, list_id, page_index)
 );
 
+-- Entries quote source rows, so they are hidden from pg_read_all_data as the journal is.
+DO $$
+BEGIN
+    IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = 'slicerelay.exception_page'::regclass) THEN
+        ALTER TABLE slicerelay.exception_page ENABLE ROW LEVEL SECURITY, ALTER entries SET STATISTICS 0;
+    END IF;
+END $$;
+
 -- Relays publish an office's state without delay when it reaches this horizon.
 CREATE TABLE IF NOT EXISTS slicerelay.awaited_horizon (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),

@@ -39,17 +39,24 @@ CREATE OR REPLACE TRIGGER change_revision BEFORE INSERT OR UPDATE OR DELETE OR T
     EXECUTE FUNCTION slicerelay.change_security_revision();
 
 -- ALTER DEFAULT PRIVILEGES may have granted the new tables to other roles.
+-- A member of pg_read_all_data needs no grant, but row-level security with no policy shows it no row. It can read
+-- pg_statistic too, so ANALYZE must store no sample of the values.
 DO $$
 DECLARE
+    secret_tables regclass[] := '{slicerelay.security, slicerelay.tls_identity, slicerelay.credential}';
     statement text;
 BEGIN
     FOR statement IN
         SELECT DISTINCT format('REVOKE ALL ON slicerelay.%I FROM %s CASCADE', c.relname,
                 CASE a.grantee WHEN 0 THEN 'PUBLIC' ELSE a.grantee::regrole::text END)
         FROM pg_catalog.pg_class c, pg_catalog.aclexplode(c.relacl) a
-        WHERE c.relnamespace = 'slicerelay'::regnamespace
-            AND c.relname IN ('security', 'tls_identity', 'credential')
-            AND a.grantee <> c.relowner
+        WHERE c.oid = ANY (secret_tables) AND a.grantee <> c.relowner
+        UNION ALL
+        SELECT format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', c.oid::regclass)
+            || string_agg(format(', ALTER %I SET STATISTICS 0', a.attname), '')
+        FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0
+        WHERE c.oid = ANY (secret_tables) AND NOT c.relrowsecurity
+        GROUP BY c.oid
     LOOP
         EXECUTE statement;
     END LOOP;

@@ -1,0 +1,1 @@
+INSERT INTO slicerelay.tls_identity (certificate, private_key) VALUES (?, ?)

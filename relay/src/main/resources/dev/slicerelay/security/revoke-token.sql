@@ -1,0 +1,1 @@
+DELETE FROM slicerelay.credential WHERE id = ?

@@ -1,0 +1,1 @@
+UPDATE slicerelay.security SET admin_password = ?, command_secret = ?, revision = DEFAULT
