@@ -1,12 +1,10 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +17,7 @@ import java.util.Optional;
  * and all relays see each change at the same horizon.
  */
 final class CatalogRecorder {
-    private static final String APPEND_STATE =
-            FileOperations.readResource(CatalogRecorder.class, "append-catalog-state.sql");
+    private static final String APPEND_STATE = Sql.getResource(CatalogRecorder.class, "append-catalog-state.sql");
 
     private CatalogRecorder() {}
 

@@ -22,7 +22,7 @@ record CatalogState(long definitionId, List<TableFingerprint> tables) {
     static Optional<CatalogState> findState(Connection connection, long firstHorizon) throws SQLException {
         return Sql.queryFirstRow(
                 connection,
-                "SELECT state FROM slicerelay.catalog_state WHERE first_horizon = ?",
+                Sql.getResource(CatalogState.class, "read-catalog-state.sql"),
                 row -> parseJson(row.getString(1)),
                 firstHorizon);
     }
@@ -30,7 +30,7 @@ record CatalogState(long definitionId, List<TableFingerprint> tables) {
     static Optional<CatalogState> findLatestState(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                 connection,
-                "SELECT state FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1",
+                Sql.getResource(CatalogState.class, "read-latest-catalog-state.sql"),
                 row -> parseJson(row.getString(1)));
     }
 

@@ -37,7 +37,7 @@ public final class ChangeFeed implements AutoCloseable {
     private final ChangeSink sink;
     private final FeedCursor.Context context;
     private final JournalMaintainer maintainer;
-private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, this::requireOpen);
+    private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, this::requireOpen);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicBoolean rebuildRequested = new AtomicBoolean();
     private volatile @Nullable Thread thread;
@@ -64,7 +64,8 @@ private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, t
         this.source = source;
         this.sink = sink;
         maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
-        context = new FeedCursor.Context(source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
+        context = new FeedCursor.Context(
+                source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
     }
 
     /**
@@ -96,12 +97,12 @@ private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, t
     }
 
     private void requireOpen() {
-if (isClosed()) {
-throw new CancellationException("the change feed is closed");
-}
-}
+        if (isClosed()) {
+            throw new CancellationException("the change feed is closed");
+        }
+    }
 
-private void runFeed() {
+    private void runFeed() {
         String settings = FileOperations.readResource(ChangeFeed.class, "feed-settings.sql");
         while (!isClosed()) {
             try (Connection connection = CaptureConnections.openConnection(source, settings)) {

@@ -11,14 +11,14 @@ import java.time.Duration;
  */
 final class CopyPreemptions {
     private final RetryLimit retryLimit;
-private long definitionId;
+    private long definitionId;
     private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
 
     CopyPreemptions(RetryLimit retryLimit) {
-this.retryLimit = retryLimit;
-}
+        this.retryLimit = retryLimit;
+    }
 
-/** Runs {@code copy} at a new pinned horizon. */
+    /** Runs {@code copy} at a new pinned horizon. */
     <T> T runCopy(Source source, PinnedHorizon.Reader<T> copy) throws SQLException {
         try {
             T result = PinnedHorizon.runPinned(source, retryLimit, waitLimit, pinned -> {

@@ -10,9 +10,7 @@ import java.sql.SQLException;
  * @param catalogStateId the first horizon of the {@link CatalogState} that holds at this one
  */
 record Horizon(Position position, long catalogStateId, String snapshot) {
-    static final String COLUMNS = "epoch, number, slicerelay.to_micros(created_at), catalog_state, snapshot::text";
-
-    /** Maps a row of {@link #COLUMNS}. */
+    /** Maps a row with the columns of {@code read-horizons.sql}. */
     static Horizon mapRow(ResultSet row) throws SQLException {
         return new Horizon(
                 new Position(row.getLong(1), row.getLong(2), row.getLong(3)), row.getLong(4), row.getString(5));

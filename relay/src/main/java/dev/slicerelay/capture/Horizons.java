@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -14,14 +13,7 @@ import java.util.Optional;
 public final class Horizons {
     static final RetryLimit COMMAND_RETRY_LIMIT = new RetryLimit(Duration.ofSeconds(30));
 
-    private static final String POLL = FileOperations.readResource(Horizons.class, "poll-horizon.sql");
-    private static final String INSERT_NEXT =
-            "INSERT INTO slicerelay.horizon (number, epoch, catalog_state, snapshot) SELECT number + 1, epoch, catalog_state, ";
-    private static final String RETURN_INSERTED = " ON CONFLICT DO NOTHING RETURNING " + Horizon.COLUMNS;
-    private static final String FROM_LATEST_IF_CATALOG_MATCHES = """
-             FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest
-            WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types)
-                FROM slicerelay.catalog_state WHERE first_horizon = latest.catalog_state)""";
+    private static final String POLL = Sql.getResource(Horizons.class, "poll-horizon.sql");
 
     private Horizons() {}
 
@@ -65,8 +57,7 @@ public final class Horizons {
                 CatalogRecorder.recordCatalog(source, COMMAND_RETRY_LIMIT);
             }
             try (Connection connection = source.getConnection()) {
-                return insertHorizon(connection, "pg_current_snapshot()" + FROM_LATEST_IF_CATALOG_MATCHES)
-                        .position();
+                return insertHorizon(connection, "append-horizon.sql").position();
             }
         });
     }
@@ -93,22 +84,18 @@ public final class Horizons {
     static Optional<Candidate> readCandidate(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                 connection,
-                "SELECT number, catalog_state, pg_current_snapshot()::text" + FROM_LATEST_IF_CATALOG_MATCHES,
+                Sql.getResource(Horizons.class, "read-candidate.sql"),
                 row -> new Candidate(row.getLong(1), row.getLong(2), row.getString(3)));
     }
 
     /** Stores {@code candidate}, or throws a conflict if its number is taken. */
     static Horizon appendCandidate(Connection connection, Candidate candidate) throws SQLException {
-        return insertHorizon(
-                connection,
-                "?::pg_snapshot FROM slicerelay.horizon WHERE number = ?",
-                candidate.snapshot(),
-                candidate.previousHorizon());
+        return insertHorizon(connection, "append-candidate.sql", candidate.snapshot(), candidate.previousHorizon());
     }
 
-    private static Horizon insertHorizon(Connection connection, String snapshotQuery, Object... parameters)
+    private static Horizon insertHorizon(Connection connection, String resource, Object... parameters)
             throws SQLException {
-        return Sql.queryFirstRow(connection, INSERT_NEXT + snapshotQuery + RETURN_INSERTED, Horizon::mapRow, parameters)
+        return Sql.queryFirstRow(connection, Sql.getResource(Horizons.class, resource), Horizon::mapRow, parameters)
                 .orElseThrow(() ->
                         Retries.createConflict("a concurrent horizon or catalog change prevented appending a horizon"));
     }
@@ -116,11 +103,7 @@ public final class Horizons {
     /** Returns the stored horizons from {@code first} to {@code last}, inclusive. */
     static List<Horizon> readRange(Connection connection, long first, long last) throws SQLException {
         return Sql.queryRows(
-                connection,
-                "SELECT " + Horizon.COLUMNS + " FROM slicerelay.horizon WHERE number BETWEEN ? AND ? ORDER BY number",
-                Horizon::mapRow,
-                first,
-                last);
+                connection, Sql.getResource(Horizons.class, "read-horizons.sql"), Horizon::mapRow, first, last);
     }
 
     /** Returns the horizon at {@code position}. It exists exactly if the journal has every record after it. */

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
 public final class Installation {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private Installation() {}
 
@@ -55,21 +55,20 @@ public final class Installation {
     static History readHistory(Connection connection) throws SQLException {
         record Epoch(long id, long lastHorizon, long acceptedMicros) {}
         List<Epoch> epochs = Sql.queryRows(
-                connection, """
-                SELECT id, coalesce(lead(first_horizon) OVER (ORDER BY first_horizon) - 1, ?),
-                    slicerelay.to_micros(history_accepted_at)
-                FROM slicerelay.epoch, slicerelay.installation""", row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3)), Long.MAX_VALUE);
+                connection,
+                Sql.getResource(Installation.class, "read-epochs.sql"),
+                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3)),
+                Long.MAX_VALUE);
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
                 epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros());
     }
 
     static boolean hasSchema(Connection connection) throws SQLException {
-        Optional<Map.Entry<Boolean, String>> access =
-                Sql.queryFirstRow(connection, """
-                SELECT pg_has_role(c.relowner, 'USAGE'), c.relowner::regrole::text
-                FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-                WHERE n.nspname = 'slicerelay' AND c.relname = 'installation'""", row -> Map.entry(row.getBoolean(1), row.getString(2)));
+        Optional<Map.Entry<Boolean, String>> access = Sql.queryFirstRow(
+                connection,
+                Sql.getResource(Installation.class, "read-owner.sql"),
+                row -> Map.entry(row.getBoolean(1), row.getString(2)));
         if (access.isPresent() && !access.get().getKey()) {
             throw new ConfigurationException("slicerelay was installed by the role "
                     + access.get().getValue() + "; connect as that role or as a member of it");
@@ -81,8 +80,8 @@ public final class Installation {
         if (!hasSchema(connection)) {
             return Optional.empty();
         }
-        for (int version :
-                Sql.queryRows(connection, "SELECT format_version FROM slicerelay.installation", row -> row.getInt(1))) {
+        for (int version : Sql.queryRows(
+                connection, Sql.getResource(Installation.class, "read-format-version.sql"), row -> row.getInt(1))) {
             if (version != FORMAT_VERSION) {
                 throw new ConfigurationException("the source's slicerelay schema has format version " + version
                         + ", but this program reads version " + FORMAT_VERSION + "; use the release that installed it");
@@ -90,7 +89,7 @@ public final class Installation {
         }
         return Sql.queryFirstRow(
                 connection,
-                "SELECT rules, bindings FROM slicerelay.installation WHERE rules IS NOT NULL",
+                Sql.getResource(Installation.class, "read-rules.sql"),
                 row -> new StoredRules(row.getString(1), row.getString(2)));
     }
 
@@ -104,9 +103,7 @@ public final class Installation {
     /** Refuses a schema that a dump copied, because its transaction ids are not comparable with the cluster's. */
     static void requireSameOrigin(Connection connection) throws SQLException {
         if (Sql.queryFirstRow(
-                        connection,
-                        "SELECT origin <> slicerelay.get_origin() FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1",
-                        row -> row.getBoolean(1))
+                        connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))
                 .orElse(false)) {
             throw new ConfigurationException(
                     "the source was restored from a dump, copied or upgraded, so it has a new history;"

@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
@@ -18,8 +17,11 @@ import java.util.stream.Collectors;
 public final class Installer {
     private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(10);
     private static final RetryLimit RETRY_LIMIT = new RetryLimit(LOCK_RETRY_TIMEOUT);
-private static final List<String> SCHEMA_SCRIPTS =
-            List.of("create-tables.sql", "create-trigger-functions.sql", "create-trigger-change-functions.sql", "create-horizon-functions.sql");
+    private static final List<String> SCHEMA_SCRIPTS = List.of(
+            "create-tables.sql",
+            "create-trigger-functions.sql",
+            "create-trigger-change-functions.sql",
+            "create-horizon-functions.sql");
 
     private final Source source;
 
@@ -49,10 +51,11 @@ private static final List<String> SCHEMA_SCRIPTS =
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
             long[] tableIds = Triggers.getTableIds(compilation.definition());
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
-            Sql.executeUpdate(connection, """
-                    UPDATE slicerelay.installation SET rules = new_rules, bindings = new_bindings, rules_revision = rules_revision + 1
-                    FROM (VALUES (?, ?)) input(new_rules, new_bindings)
-                    WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)""", rules.getText(), compilation.bindings());
+            Sql.executeUpdate(
+                    connection,
+                    Sql.getResource(Installer.class, "store-rules.sql"),
+                    rules.getText(),
+                    compilation.bindings());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
             return compilation.definition();
@@ -66,8 +69,7 @@ private static final List<String> SCHEMA_SCRIPTS =
                 return false;
             }
             // Without rules, running relays stop instead of recreating the triggers.
-            Sql.executeUpdate(
-                    connection, "UPDATE slicerelay.installation SET rules = NULL, rules_revision = rules_revision + 1");
+            Sql.executeUpdate(connection, Sql.getResource(Installer.class, "clear-rules.sql"));
             new Triggers(connection, RETRY_LIMIT)
                     .dropTriggers(Triggers.findOtherCapturedTables(connection, new long[0]));
             Sql.executeScript(connection, "SET lock_timeout = '200ms'");
@@ -81,7 +83,7 @@ private static final List<String> SCHEMA_SCRIPTS =
     public void acceptHistory() throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
             Installation.readRules(connection);
-            String script = FileOperations.readResource(Installer.class, "accept-history.sql");
+            String script = Sql.getResource(Installer.class, "accept-history.sql");
             Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, script));
         }
     }
@@ -103,7 +105,7 @@ private static final List<String> SCHEMA_SCRIPTS =
             Sql.executeScript(
                     connection,
                     SCHEMA_SCRIPTS.stream()
-                            .map(name -> FileOperations.readResource(Installer.class, name))
+                            .map(name -> Sql.getResource(Installer.class, name))
                             .collect(Collectors.joining("\n", "BEGIN;\n", "COMMIT")));
         } catch (SQLException e) {
             switch (String.valueOf(e.getSQLState())) {
@@ -124,8 +126,6 @@ private static final List<String> SCHEMA_SCRIPTS =
     private Connection openExclusiveConnection() throws SQLException {
         return Retries.retryConflicts(
                 LOCK_RETRY_TIMEOUT,
-                _ -> CaptureConnections.openConnection(
-                        source,
-                        "SET lock_timeout = '10s'; SELECT pg_advisory_lock(hashtextextended('slicerelay installer', 0))"));
+                _ -> CaptureConnections.openConnection(source, Sql.getResource(Installer.class, "lock-installer.sql")));
     }
 }

@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -24,7 +23,6 @@ final class JournalMaintainer implements AutoCloseable {
     private static final long MAX_PERIOD_MILLIS = 5_000;
     private static final long MAX_ROTATION_INTERVAL_MILLIS = 30_000;
     private static final long NO_LEASE = Long.MAX_VALUE;
-    private static final long MAX_DEAD_HORIZON_COUNT = 1_000;
 
     private final Source source;
     private final String readerName;
@@ -38,10 +36,15 @@ final class JournalMaintainer implements AutoCloseable {
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
     // Owned by the executor's thread.
-    private long deadHorizonCount;
+    private final StateTableVacuum vacuum = new StateTableVacuum();
 
     // Guarded by this.
     private Progress storedLease = new Progress(NO_LEASE, 0);
+
+    @FunctionalInterface
+    private interface Task {
+        void runOn(Connection connection) throws SQLException;
+    }
 
     private record Progress(long horizon, long nanos) {
         boolean isYoungerThan(Duration age) {
@@ -58,7 +61,14 @@ final class JournalMaintainer implements AutoCloseable {
     void start() {
         long periodMillis = Math.clamp(retention.toMillis() / 8, 1, MAX_PERIOD_MILLIS);
         var _ = executor.scheduleWithFixedDelay(
-                this::maintainJournal, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+                () -> runTask(this::maintainJournal), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        long rotationMillis = getRotationIntervalMillis();
+        var _ = executor.scheduleWithFixedDelay(
+                () -> runTask(vacuum::vacuumTables), rotationMillis, rotationMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private long getRotationIntervalMillis() {
+        return Math.clamp(retention.toMillis() / 4, 1, MAX_ROTATION_INTERVAL_MILLIS);
     }
 
     void setDurableHorizon(long horizon) {
@@ -79,7 +89,10 @@ final class JournalMaintainer implements AutoCloseable {
     /** Leases the latest horizon immediately, in place of the checkpoint that the rebuild discards. */
     void beginRebuild(Connection connection) throws SQLException {
         durableProgress = null;
-        beginRead(Sql.queryRows(connection, "SELECT max(number) FROM slicerelay.horizon", row -> row.getLong(1))
+        beginRead(Sql.queryRows(
+                        connection,
+                        Sql.getResource(JournalMaintainer.class, "read-latest-number.sql"),
+                        row -> row.getLong(1))
                 .getFirst());
         renewLease(connection);
     }
@@ -95,27 +108,9 @@ final class JournalMaintainer implements AutoCloseable {
                 blocked ? OptionalLong.of(blockedSinceNanos.orElseGet(System::nanoTime)) : OptionalLong.empty();
     }
 
-    private void maintainJournal() {
+    private void runTask(Task task) {
         try (Connection connection = source.getConnection()) {
-            if (!renewLease(connection)) {
-                return;
-            }
-            long nowNanos = System.nanoTime();
-            if (nowNanos - blockedSinceNanos.orElse(nowNanos) > retention.toNanos()) {
-                Sql.executeUpdate(
-                        connection,
-                        FileOperations.readResource(JournalMaintainer.class, "discard-horizons.sql"),
-                        retention.toMillis());
-            }
-            // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
-            pruneHorizons(connection);
-            Sql.executeUpdate(connection, """
-                    SELECT slicerelay.truncate_segment(segment)
-                    FROM slicerelay.installation, generate_series(0, 3) segment WHERE segment <> active_segment""");
-            Sql.executeUpdate(
-                    connection,
-                    "SELECT slicerelay.rotate_journal(? * interval '1 millisecond')",
-                    Math.min(MAX_ROTATION_INTERVAL_MILLIS, retention.toMillis() / 4));
+            task.runOn(connection);
         } catch (SQLException e) {
             boolean expected = executor.isShutdown() || Retries.isConflict(e) || Source.isConnectionFailure(e);
             LOG.atLevel(expected ? Level.DEBUG : Level.WARN)
@@ -123,14 +118,22 @@ final class JournalMaintainer implements AutoCloseable {
         }
     }
 
-    /** Autovacuum can miss the table, because a crash of the source resets its count of dead rows. */
-    private void pruneHorizons(Connection connection) throws SQLException {
-        deadHorizonCount += Sql.executeUpdate(
-                connection, FileOperations.readResource(JournalMaintainer.class, "prune-horizons.sql"));
-        if (deadHorizonCount >= MAX_DEAD_HORIZON_COUNT) {
-            Sql.executeScript(connection, "VACUUM (SKIP_LOCKED, INDEX_CLEANUP on, TRUNCATE off) slicerelay.horizon");
-            deadHorizonCount = 0;
+    private void maintainJournal(Connection connection) throws SQLException {
+        if (!renewLease(connection)) {
+            return;
         }
+        long nowNanos = System.nanoTime();
+        if (nowNanos - blockedSinceNanos.orElse(nowNanos) > retention.toNanos()) {
+            Sql.executeUpdate(
+                    connection, Sql.getResource(JournalMaintainer.class, "discard-horizons.sql"), retention.toMillis());
+        }
+        // Pruning commits first, because readers take the existence of their horizon as proof of coverage.
+        Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "prune-horizons.sql"));
+        Sql.executeUpdate(connection, Sql.getResource(JournalMaintainer.class, "truncate-segments.sql"));
+        Sql.executeUpdate(
+                connection,
+                Sql.getResource(JournalMaintainer.class, "rotate-journal.sql"),
+                getRotationIntervalMillis());
     }
 
     /** Returns false if this relay needs no record. */
@@ -140,9 +143,12 @@ final class JournalMaintainer implements AutoCloseable {
             return false;
         }
         if (horizon != storedLease.horizon() || !storedLease.isYoungerThan(retention.dividedBy(8))) {
-            Sql.executeUpdate(connection, """
-                    INSERT INTO slicerelay.journal_lease VALUES (?, ?, now() + ? * interval '1 millisecond')
-                    ON CONFLICT (reader) DO UPDATE SET horizon = excluded.horizon, expires_at = excluded.expires_at""", readerName, horizon, retention.toMillis());
+            Sql.executeUpdate(
+                    connection,
+                    Sql.getResource(JournalMaintainer.class, "renew-lease.sql"),
+                    readerName,
+                    horizon,
+                    retention.toMillis());
             storedLease = new Progress(horizon, System.nanoTime());
         }
         return true;

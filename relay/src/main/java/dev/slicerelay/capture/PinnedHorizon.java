@@ -96,18 +96,15 @@ public final class PinnedHorizon {
             Connection snapshot, LockWatchdog watchdog, Connection writer, boolean reservesNumber) throws SQLException {
         record Locks(long catalogStateId, String statement) {}
         // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
-        Locks locks = Sql.queryRows(writer, """
-                SELECT first_horizon, (
-                    SELECT coalesce('LOCK TABLE ' || string_agg('ONLY ' || oid::regclass, ', ') || ' IN ACCESS SHARE MODE NOWAIT', '')
-                    FROM pg_class WHERE oid = ANY (relations) AND oid IN (SELECT relation FROM slicerelay.capture_trigger))
-                FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1""", row -> new Locks(row.getLong(1), row.getString(2)))
+        Locks locks = Sql.queryRows(
+                        writer,
+                        Sql.getResource(PinnedHorizon.class, "build-lock-statement.sql"),
+                        row -> new Locks(row.getLong(1), row.getString(2)))
                 .getFirst();
         // LOCK takes no snapshot, so the transaction's snapshot is later than the locks.
         Sql.executeScript(snapshot, "SAVEPOINT locks;" + locks.statement());
         if (reservesNumber) {
-            Sql.executeUpdate(
-                    writer,
-                    "UPDATE slicerelay.installation SET reserved_until = clock_timestamp() + interval '2 seconds'");
+            Sql.executeUpdate(writer, Sql.getResource(PinnedHorizon.class, "reserve-horizon.sql"));
         }
         Horizon horizon;
         try {
@@ -119,7 +116,7 @@ public final class PinnedHorizon {
                                     Retries.createConflict("the catalog changed while the tables were being locked")));
         } finally {
             if (reservesNumber) {
-                Sql.executeUpdate(writer, "UPDATE slicerelay.installation SET reserved_until = NULL");
+                Sql.executeUpdate(writer, Sql.getResource(PinnedHorizon.class, "cancel-reservation.sql"));
             }
         }
         return new PinnedHorizon(snapshot, watchdog, horizon, locks.statement());
@@ -168,7 +165,7 @@ public final class PinnedHorizon {
         Sql.executeScript(connection, "RELEASE SAVEPOINT locks");
         return Sql.queryRows(
                                 connection,
-                                "SELECT format('SET TRANSACTION SNAPSHOT %L;', pg_export_snapshot())",
+                                Sql.getResource(PinnedHorizon.class, "export-snapshot.sql"),
                                 row -> row.getString(1))
                         .getFirst()
                 + lockStatement;
@@ -179,11 +176,11 @@ public final class PinnedHorizon {
         // Locks can only be released together. The checksums show whether DDL has run before they are taken again.
         List<String> statements = Sql.queryRows(
                 connection,
-                "SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', unnest(?::oid[])::regclass)",
+                Sql.getResource(PinnedHorizon.class, "build-leaf-lock-statements.sql"),
                 row -> row.getString(1),
                 (Object) leafIds);
         Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks;" + String.join(";", statements));
-        String query = "SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}')";
+        String query = Sql.getResource(PinnedHorizon.class, "compute-table-checksum.sql");
         if (!Sql.queryRows(connection, query, row -> row.getLong(1), tableIds, leafIds)
                 .equals(Sql.queryRows(autocommitted, query, row -> row.getLong(1), tableIds, leafIds))) {
             throw Retries.createConflict("a table changed before its copy at horizon " + horizon.getNumber());

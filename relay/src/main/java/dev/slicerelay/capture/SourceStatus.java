@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
@@ -44,7 +43,7 @@ public record SourceStatus(
             History history = Installation.readHistory(connection);
             return Sql.queryRows(
                             connection,
-                            FileOperations.readResource(SourceStatus.class, "read-status.sql"),
+                            Sql.getResource(SourceStatus.class, "read-status.sql"),
                             row -> new SourceStatus(
                                     new Position(row.getLong(1), row.getLong(2), row.getLong(3)),
                                     row.getLong("journal_bytes"),

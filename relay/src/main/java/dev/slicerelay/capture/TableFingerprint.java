@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,10 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     a writer can commit such a record after the type has changed.
  */
 record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, long firstReliableXid) {
-    private static final String READ_LEAVES =
-            FileOperations.readResource(TableFingerprint.class, "read-fingerprints.sql");
-    private static final String READ_TYPE_VERSIONS =
-            FileOperations.readResource(TableFingerprint.class, "read-type-versions.sql");
+    private static final String READ_LEAVES = Sql.getResource(TableFingerprint.class, "read-fingerprints.sql");
+    private static final String READ_TYPE_VERSIONS = Sql.getResource(TableFingerprint.class, "read-type-versions.sql");
 
     /**
      * A relation that stores rows.
@@ -47,7 +44,9 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
         long firstReliableXid = previous == null ? 0 : previous.firstReliableXid;
         if (previous != null && !typeVersions.containsAll(previous.typeVersions)) {
             firstReliableXid = Sql.queryRows(
-                            connection, "SELECT pg_current_xact_id()::text::bigint", row -> row.getLong(1))
+                            connection,
+                            Sql.getResource(TableFingerprint.class, "read-transaction-id.sql"),
+                            row -> row.getLong(1))
                     .getFirst();
         }
         return new TableFingerprint(tableId, leaves, typeVersions, firstReliableXid);

@@ -1,18 +1,17 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.source.Sql;
 import java.sql.Connection;
-import dev.slicerelay.io.FileOperations;
+import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.OptionalLong;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.slicerelay.source.Sql;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The creation or removal of one table's trigger, repeated until it gets the table's lock. Not thread-safe.
@@ -24,8 +23,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class TriggerChange {
     private static final Logger LOG = LoggerFactory.getLogger(TriggerChange.class);
-    private static final String READ_LOCK_HOLDERS = FileOperations.readResource(TriggerChange.class, "read-lock-holders.sql");
-    private static final String READ_WRITER_TIMEOUT = FileOperations.readResource(TriggerChange.class, "read-writer-timeout.sql");
+    private static final String READ_LOCK_HOLDERS = Sql.getResource(TriggerChange.class, "read-lock-holders.sql");
+    private static final String READ_WRITER_TIMEOUT = Sql.getResource(TriggerChange.class, "read-writer-timeout.sql");
     private static final long INITIAL_LOCK_TIMEOUT_MILLIS = 250;
     private static final long MAX_LOCK_TIMEOUT_MILLIS = 3_000;
     private static final long ESCALATION_DELAY_MILLIS = 10_000;
@@ -51,7 +50,7 @@ final class TriggerChange {
         private final String sql;
 
         Operation(String resource) {
-            sql = FileOperations.readResource(TriggerChange.class, resource);
+            sql = Sql.getResource(TriggerChange.class, resource);
         }
     }
 
@@ -69,7 +68,8 @@ final class TriggerChange {
         long timeoutMillis = INITIAL_LOCK_TIMEOUT_MILLIS;
         while (!runAttempt(Math.min(timeoutMillis, readMaxLockTimeoutMillis()))) {
             limit.cancellationCheck().run();
-            if (getElapsedMillis() >= limit.timeout().toMillis() || Thread.currentThread().isInterrupted()) {
+            if (getElapsedMillis() >= limit.timeout().toMillis()
+                    || Thread.currentThread().isInterrupted()) {
                 return false;
             }
             if (getElapsedMillis() - loggedMillis >= LOG_INTERVAL_MILLIS) {
@@ -102,8 +102,11 @@ final class TriggerChange {
 
     /** Leaves a writer half of its own timeout. */
     private long readMaxLockTimeoutMillis() throws SQLException {
-        long writerTimeoutMillis = Sql.queryRows(connection, READ_WRITER_TIMEOUT, row -> row.getLong(1)).getFirst();
-        return writerTimeoutMillis == 0 ? MAX_LOCK_TIMEOUT_MILLIS : Math.min(MAX_LOCK_TIMEOUT_MILLIS, writerTimeoutMillis / 2);
+        long writerTimeoutMillis = Sql.queryRows(connection, READ_WRITER_TIMEOUT, row -> row.getLong(1))
+                .getFirst();
+        return writerTimeoutMillis == 0
+                ? MAX_LOCK_TIMEOUT_MILLIS
+                : Math.min(MAX_LOCK_TIMEOUT_MILLIS, writerTimeoutMillis / 2);
     }
 
     /** Returns how many milliseconds the observed transactions lasted, or nothing if one outlasts a random backoff. */
@@ -112,7 +115,8 @@ final class TriggerChange {
             observedMillis = getElapsedMillis();
             observedHolders.addAll(readHolders());
         }
-        long deadlineMillis = getElapsedMillis() + ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MILLIS / 2, MAX_BACKOFF_MILLIS);
+        long deadlineMillis =
+                getElapsedMillis() + ThreadLocalRandom.current().nextLong(MAX_BACKOFF_MILLIS / 2, MAX_BACKOFF_MILLIS);
         do {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS));
             observedHolders.retainAll(readHolders());
@@ -121,8 +125,12 @@ final class TriggerChange {
     }
 
     private Set<LockHolder> readHolders() throws SQLException {
-        return Set.copyOf(Sql.queryRows(connection, READ_LOCK_HOLDERS,
-                row -> new LockHolder(row.getString(1), row.getInt(2)), tableName, operation == Operation.DROP));
+        return Set.copyOf(Sql.queryRows(
+                connection,
+                READ_LOCK_HOLDERS,
+                row -> new LockHolder(row.getString(1), row.getInt(2)),
+                tableName,
+                operation == Operation.DROP));
     }
 
     private long getElapsedMillis() {

@@ -1,21 +1,20 @@
 package dev.slicerelay.capture;
 
-import java.sql.Connection;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import dev.slicerelay.io.FileOperations;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.sql.SQLException;
-import dev.slicerelay.source.Sql;
-import dev.slicerelay.model.Table;
 
 /** Finds, creates and drops capture triggers, one table per transaction. */
 final class Triggers {
     private static final Logger LOG = LoggerFactory.getLogger(Triggers.class);
-    private static final String READ_UNCAPTURED_TABLES = FileOperations.readResource(Triggers.class, "read-uncaptured-tables.sql");
-    private static final String READ_OTHER_TABLES = FileOperations.readResource(Triggers.class, "read-other-captured-tables.sql");
+    private static final String READ_UNCAPTURED_TABLES = Sql.getResource(Triggers.class, "read-uncaptured-tables.sql");
+    private static final String READ_OTHER_TABLES = Sql.getResource(Triggers.class, "read-other-captured-tables.sql");
 
     /** Long enough for {@link TriggerChange} to outlast overlapping writers, so that a failure needs an operator. */
     private static final Duration MIN_CHANGE_TIMEOUT = Duration.ofSeconds(30);

@@ -69,7 +69,7 @@ CREATE FUNCTION slicerelay.truncate_segment(segment integer) RETURNS void LANGUA
 SET enable_seqscan = off SET enable_bitmapscan = off SET lock_timeout = '1ms' AS $$
 DECLARE
     segment_table regclass := 'slicerelay.journal_' || segment;
-    oldest pg_snapshot := (SELECT snapshot FROM slicerelay.horizon ORDER BY number LIMIT 1);
+    oldest pg_snapshot := (SELECT snapshot FROM slicerelay.oldest_horizon);
     needed_query text := format('SELECT EXISTS (SELECT FROM %1$s WHERE stripe = ANY (%2$L) AND xid >= pg_snapshot_xmax($1))
         OR EXISTS (SELECT FROM %1$s WHERE stripe = ANY (%2$L) AND xid = ANY (ARRAY(SELECT pg_snapshot_xip($1))))',
         segment_table, ARRAY(SELECT generate_series(0, 15)));
@@ -98,7 +98,7 @@ DECLARE
     empty_segment integer := (
         SELECT min(segment) FROM generate_series(0, 3) segment WHERE pg_relation_size('slicerelay.journal_' || segment) = 0);
 BEGIN
-    UPDATE slicerelay.installation SET active_segment = empty_segment, rotated_at = clock_timestamp()
+    UPDATE slicerelay.journal_state SET active_segment = empty_segment, rotated_at = clock_timestamp()
     WHERE empty_segment <> active_segment
         AND clock_timestamp() NOT BETWEEN rotated_at AND rotated_at + minimum_age
         AND pg_relation_size('slicerelay.journal_' || active_segment) > 0;
@@ -106,3 +106,14 @@ BEGIN
         PERFORM slicerelay.define_trigger_functions(empty_segment);
     END IF;
 END $$;
+
+CREATE FUNCTION slicerelay.count_row_bytes(relation regclass, OUT byte_count bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('SELECT coalesce(sum(pg_column_size(r.*)), 0) FROM %s r', relation) INTO byte_count;
+END $$;
+
+-- The latest horizon, unless the catalog has changed since.
+CREATE VIEW slicerelay.extensible_horizon AS
+    SELECT * FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest
+    WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types)
+        FROM slicerelay.catalog_state WHERE first_horizon = latest.catalog_state);

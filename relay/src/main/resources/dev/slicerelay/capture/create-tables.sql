@@ -9,11 +9,9 @@ CREATE TABLE slicerelay.installation (
     rules_revision bigint NOT NULL DEFAULT 0,
     history_accepted_at timestamptz,
     -- Until then, polling relays leave the next horizon number to a caller that needs it for a pinned snapshot.
-    reserved_until timestamptz,
-    active_segment integer NOT NULL DEFAULT 0,
-    rotated_at timestamptz NOT NULL DEFAULT now()
+    reserved_until timestamptz
 );
-INSERT INTO slicerelay.installation (format_version) VALUES (1);
+INSERT INTO slicerelay.installation (format_version) VALUES (2);
 
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE slicerelay.epoch (
@@ -47,18 +45,37 @@ CREATE TABLE slicerelay.journal_lease (
     expires_at timestamptz NOT NULL
 );
 
--- stripe is xid % 16. With an index on xid alone, all writers would contend for the lock of its last leaf page.
-CREATE TABLE slicerelay.journal_0 (stripe bigint, xid xid8, relation oid, old_row text, new_row text)
-    WITH (autovacuum_enabled = off, vacuum_truncate = off);
-CREATE INDEX ON slicerelay.journal_0 (stripe, xid);
-CREATE TABLE slicerelay.journal_1 (LIKE slicerelay.journal_0 INCLUDING INDEXES)
-    WITH (autovacuum_enabled = off, vacuum_truncate = off);
-CREATE TABLE slicerelay.journal_2 (LIKE slicerelay.journal_0 INCLUDING INDEXES)
-    WITH (autovacuum_enabled = off, vacuum_truncate = off);
-CREATE TABLE slicerelay.journal_3 (LIKE slicerelay.journal_0 INCLUDING INDEXES)
-    WITH (autovacuum_enabled = off, vacuum_truncate = off);
+-- Apart from installation, which every poll reads: an open transaction keeps all later versions of this row.
+CREATE TABLE slicerelay.journal_state (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    active_segment integer NOT NULL DEFAULT 0,
+    rotated_at timestamptz NOT NULL DEFAULT now(),
+    -- No stored horizon has a lower number.
+    pruned_below bigint NOT NULL DEFAULT 0
+);
+INSERT INTO slicerelay.journal_state DEFAULT VALUES;
 
-CREATE VIEW slicerelay.journal AS
+-- The lower bound skips the deleted horizons that an open transaction keeps in the index.
+CREATE VIEW slicerelay.oldest_horizon AS
+    SELECT *, xmin AS inserted_by FROM slicerelay.horizon
+    WHERE number >= (SELECT pruned_below FROM slicerelay.journal_state) ORDER BY number LIMIT 1;
+
+-- stripe is xid % 16. With an index on xid alone, all writers would contend for the lock of its last leaf page.
+-- Records may hold rows that row-level security hides from a member of pg_read_all_data. The segments therefore have it
+-- too, with no policy, and ANALYZE stores no sample of their rows in pg_statistic, which that role can read.
+DO $$
+BEGIN
+    FOR segment IN 0..3 LOOP
+        EXECUTE format('
+            CREATE TABLE %1$s (stripe bigint, xid xid8, relation oid, old_row text, new_row text)
+                WITH (autovacuum_enabled = off, vacuum_truncate = off);
+            CREATE INDEX ON %1$s (stripe, xid);
+            ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, ALTER old_row SET STATISTICS 0, ALTER new_row SET STATISTICS 0',
+            'slicerelay.journal_' || segment);
+    END LOOP;
+END $$;
+
+CREATE VIEW slicerelay.journal WITH (security_invoker) AS
     TABLE slicerelay.journal_0 UNION ALL TABLE slicerelay.journal_1
     UNION ALL TABLE slicerelay.journal_2 UNION ALL TABLE slicerelay.journal_3;
 

@@ -8,5 +8,8 @@ WITH oldest AS (
     DELETE FROM slicerelay.journal_lease WHERE expires_at <= now()
 ), unused_states AS (
     DELETE FROM slicerelay.catalog_state WHERE first_horizon < (SELECT catalog_state FROM oldest)
+), lower_bound AS (
+    UPDATE slicerelay.journal_state SET pruned_below = number FROM oldest WHERE pruned_below < number
 )
-DELETE FROM slicerelay.horizon WHERE number < (SELECT number FROM oldest)
+DELETE FROM slicerelay.horizon
+WHERE number >= (SELECT pruned_below FROM slicerelay.journal_state) AND number < (SELECT number FROM oldest)

@@ -50,9 +50,9 @@ class JournalTest {
                 TestFeed live = new TestFeed(database, Duration.ofSeconds(1))) {
             stopped.stopFeed();
             database.execute("UPDATE item SET version = 1");
-            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.installation") == 1);
+            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.journal_state") == 1);
             database.execute("INSERT INTO item VALUES (2, 0)");
-            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.installation") == 2);
+            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.journal_state") == 2);
             stopped.resumeFeed();
             stopped.assertCopies();
 

@@ -81,7 +81,7 @@ class RowCaptureTest {
             feed.assertCopies();
             feed.markDurable();
             assertThat(feed.getRows("customer")).contains("1|a", "2|early");
-            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.installation") != 0
+            TestFeed.waitUntil(() -> database.queryLong("SELECT active_segment FROM slicerelay.journal_state") != 0
                     && database.queryLong("SELECT count(*) FROM slicerelay.horizon") == 1);
             feed.stopFeed();
             feed.resumeFeed();

@@ -1,31 +1,33 @@
 package dev.slicerelay.capture;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CancellationException;
-import java.sql.Connection;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.slicerelay.testkit.Database;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.slicerelay.io.FileOperations;
-import java.util.concurrent.Future;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.slicerelay.testkit.PostgresServer;
-import java.sql.SQLException;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Trigger changes get their table locks without failing a writer. */
 class TriggerLockTest {
-    private static final String DISABLE_AND_ENABLE = "ALTER TABLE item DISABLE TRIGGER USER; ALTER TABLE item ENABLE TRIGGER USER";
+    private static final String DISABLE_AND_ENABLE =
+            "ALTER TABLE item DISABLE TRIGGER USER; ALTER TABLE item ENABLE TRIGGER USER";
 
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TABLE item (id integer PRIMARY KEY, version integer);
@@ -91,11 +93,12 @@ class TriggerLockTest {
     @ParameterizedTest
     @CsvSource({"item, item, TRUNCATE item", "sale, sale_1, INSERT INTO sale VALUES (1)"})
     void writerThatNeedsAnotherLockIsNoDeadlockVictim(String table, String relation, String sql) throws Exception {
-        
+
         try (Connection writer = database.connect()) {
             Sql.executeScript(writer, "BEGIN; DELETE FROM " + relation);
             Future<?> installation = startInstallation(table);
-            assertThatCode(() -> executeDuringLockWait(writer, relation, sql + "; COMMIT")).doesNotThrowAnyException();
+            assertThatCode(() -> executeDuringLockWait(writer, relation, sql + "; COMMIT"))
+                    .doesNotThrowAnyException();
             installation.get();
         }
     }
@@ -111,8 +114,11 @@ class TriggerLockTest {
                 Connection connection = source.openConnection();
                 Connection _ = database.connect()) {
             assertThat(Sql.queryRows(connection, query, row -> row.getLong(1))).containsExactly(120_000L);
-            try (Connection _ = PostgresServer.getShared().getDatabase(name, "writer_" + name).connect()) {
-                assertThat(Sql.queryRows(connection, query, row -> row.getLong(1))).containsExactly(80L);
+            try (Connection _ = PostgresServer.getShared()
+                    .getDatabase(name, "writer_" + name)
+                    .connect()) {
+                assertThat(Sql.queryRows(connection, query, row -> row.getLong(1)))
+                        .containsExactly(80L);
             }
         }
     }
@@ -121,12 +127,14 @@ class TriggerLockTest {
     void waitForOpenTransactionIsCancellable() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("item"));
         database.execute(DISABLE_AND_ENABLE);
-        try (Connection writer = database.connect(); Source source = Source.open(database.jdbcUrl())) {
+        try (Connection writer = database.connect();
+                Source source = Source.open(database.jdbcUrl())) {
             Sql.executeScript(writer, "BEGIN; DELETE FROM item");
             RetryLimit limit = new RetryLimit(Duration.ofMinutes(1), () -> {
                 throw new CancellationException();
             });
-            assertThatThrownBy(() -> CatalogRecorder.recordCatalog(source, limit)).isInstanceOf(CancellationException.class);
+            assertThatThrownBy(() -> CatalogRecorder.recordCatalog(source, limit))
+                    .isInstanceOf(CancellationException.class);
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 final class JournalProbe {
     private static final String FILE_NODES = "SELECT relfilenode FROM pg_class WHERE relkind = 'r'"
             + " AND relnamespace = 'slicerelay'::regnamespace AND relname ~ '^journal_[0-9]' ORDER BY oid";
-    private static final String ACTIVE_SEGMENT = "SELECT active_segment FROM slicerelay.installation";
+    private static final String ACTIVE_SEGMENT = "SELECT active_segment FROM slicerelay.journal_state";
 
     private JournalProbe() {}
 

@@ -21,9 +21,13 @@ final class ResourceSampler {
     static final Duration INTERVAL = Duration.ofSeconds(5);
 
     private static final double MAX_GROWTH_FACTOR = 1.25;
-    private static final long GROWTH_TOLERANCE_BYTES = 2 << 20;
-    private static final String SOURCE_SIZES = "SELECT rtrim(relname, '_0123456789'), sum(pg_total_relation_size(oid))"
-            + " FROM pg_class WHERE relnamespace = 'slicerelay'::regnamespace AND relkind = 'r' GROUP BY 1";
+    private static final long NODE_TOLERANCE_BYTES = 2 << 20;
+    private static final long SOURCE_TOLERANCE_BYTES = 64 << 10;
+    private static final String SOURCE_NAME = "source";
+    private static final String SOURCE_SIZES = """
+        SELECT rtrim(relname, '_0123456789') || part, sum(size)
+        FROM pg_class, LATERAL (VALUES (' heap', pg_table_size(oid)), (' indexes', pg_indexes_size(oid))) parts(part, size)
+        WHERE relnamespace = 'slicerelay'::regnamespace AND relkind = 'r' GROUP BY 1""";
 
     private final LocalCluster cluster;
     private final RunReport report;
@@ -50,7 +54,7 @@ final class ResourceSampler {
                         office.getName(), office.getDatabase(), "SELECT 'disk', pg_database_size(current_database())");
             }
         }
-        querySamples("source", cluster.getSource(), SOURCE_SIZES);
+        querySamples(SOURCE_NAME, cluster.getSource(), SOURCE_SIZES);
     }
 
     private void querySamples(String ownerName, Database database, String query) {
@@ -88,7 +92,8 @@ final class ResourceSampler {
                     lateMedian,
                     lateSamples.getLast());
             report.logEvent(summary);
-            if (lateMedian - GROWTH_TOLERANCE_BYTES > earlyMaximum * MAX_GROWTH_FACTOR) {
+            long toleranceBytes = series.startsWith(SOURCE_NAME) ? SOURCE_TOLERANCE_BYTES : NODE_TOLERANCE_BYTES;
+            if (lateMedian - toleranceBytes > earlyMaximum * MAX_GROWTH_FACTOR) {
                 report.addFailure("No plateau in " + summary);
             }
         });

@@ -1,0 +1,1 @@
+SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', unnest(?::oid[])::regclass)

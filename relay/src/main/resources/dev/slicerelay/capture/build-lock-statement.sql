@@ -1,0 +1,4 @@
+SELECT first_horizon, (
+    SELECT coalesce('LOCK TABLE ' || string_agg('ONLY ' || oid::regclass, ', ') || ' IN ACCESS SHARE MODE NOWAIT', '')
+    FROM pg_class WHERE oid = ANY (relations) AND oid IN (SELECT relation FROM slicerelay.capture_trigger))
+FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1

@@ -1,0 +1,1 @@
+UPDATE slicerelay.installation SET reserved_until = NULL

@@ -1,0 +1,1 @@
+SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}')

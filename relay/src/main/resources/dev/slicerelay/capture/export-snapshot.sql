@@ -1,0 +1,1 @@
+SELECT format('SET TRANSACTION SNAPSHOT %L;', pg_export_snapshot())

@@ -1,0 +1,1 @@
+SELECT number, catalog_state, pg_current_snapshot()::text FROM slicerelay.extensible_horizon

@@ -1,0 +1,1 @@
+SELECT state FROM slicerelay.catalog_state WHERE first_horizon = ?

@@ -1,0 +1,1 @@
+SELECT state FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1

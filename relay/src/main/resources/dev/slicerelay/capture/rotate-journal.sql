@@ -1,0 +1,1 @@
+SELECT slicerelay.rotate_journal(? * interval '1 millisecond')
