@@ -90,10 +90,11 @@ public final class SliceOracle {
     static Connection openSnapshot(Database database) throws SQLException {
         Connection connection = database.connect();
         if (!database.isSqlite()) {
+            // With a realistic page cost, the planner scans a whole index for each batch of tuple ids.
             Queries.execute(
                     connection,
                     "SET TimeZone = UTC; SET IntervalStyle = postgres; SET jit = off;"
-                            + " SET random_page_cost = 1; SET default_transaction_isolation = 'repeatable read'");
+                            + " SET random_page_cost = 0.01; SET default_transaction_isolation = 'repeatable read'");
         }
         connection.setAutoCommit(false);
         return connection;
