@@ -10,6 +10,7 @@ public final class SetUnion {
 
     private final SetStore sets;
     private final BlockAllocator allocator;
+private final DecodedSetCache decodedSets;
     private final SetDelta delta = new SetDelta();
     private final long[] words = new long[SetStore.MAX_WORDS];
     private final long[] comparedWords = new long[SetStore.MAX_WORDS];
@@ -19,12 +20,19 @@ public final class SetUnion {
     SetUnion(SetStore sets) {
         this.sets = sets;
         allocator = sets.getHeap().createAllocator();
+decodedSets = new DecodedSetCache(sets);
     }
 
     public void addSet(int set) {
         if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
             firstSet = set;
-        } else if (set != EMPTY && set != firstSet) {
+        } else if (set >= SetStore.FIRST_STORED_SET && set != firstSet) {
+long[] union = editWords();
+long[] added = decodedSets.getWords(set);
+for (int index = 0; index < added.length; index++) {
+union[index] |= added[index];
+}
+} else if (set != EMPTY && set != firstSet) {
             sets.addWords(set, editWords());
         }
     }

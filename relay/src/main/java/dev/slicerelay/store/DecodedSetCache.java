@@ -1,0 +1,41 @@
+package dev.slicerelay.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A direct-mapped cache of the bitmaps of stored sets, for one thread. The same few sets are inputs of the unions of many
+ * parents, and a cached bitmap is added with a few vector instructions.
+ */
+final class DecodedSetCache {
+    private static final int MAX_WORDS = 1 << 16;
+    private static final int MAX_ENTRY_COUNT = 1 << 12;
+
+    private final SetStore sets;
+
+    /** For each entry, its set and the store's reclaim count when it was decoded. */
+    private final long[] tags = new long[MAX_ENTRY_COUNT];
+
+    private final long[] @Nullable [] bitmaps = new long[MAX_ENTRY_COUNT][];
+
+    DecodedSetCache(SetStore sets) {
+        this.sets = sets;
+    }
+
+    /** Returns the members of a stored set, which the caller must not modify, and which are valid until the next call. */
+    long[] getWords(int set) {
+        int wordCount = sets.getWordCount();
+        int entryCount = Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(wordCount)));
+        int entry = ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
+        long tag = (sets.getReclaimCount() << 31) | set;
+        long[] words = bitmaps[entry];
+        if (words == null || words.length != wordCount) {
+            words = new long[wordCount];
+            bitmaps[entry] = words;
+        } else if (tags[entry] == tag) {
+            return words;
+        }
+        sets.copyWords(set, words);
+        tags[entry] = tag;
+        return words;
+    }
+}
