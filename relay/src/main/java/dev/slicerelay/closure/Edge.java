@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.ChildLists;
+
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.ForeignKey;
@@ -16,17 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The references of one foreign key: the value id of each child row and, only if a {@code child_of} rule follows the
- * key, a doubly linked list of each value's children. All arrays hold ids plus one.
+ * key, a list of each value's children.
  */
 final class Edge {
     final ForeignKey foreignKey;
     final KeyDomain domain;
     private final Schema schema;
     private final ReferenceKey encoder;
-    private final PagedArray values;
-    private final PagedArray firstChildren;
-    /** The next and the previous child, for each child. */
-    private final PagedArray siblings;
+    
+/** For each child, its value id plus one. */
+private final PagedArray values;
+
+private final ChildLists children;
 
     private final List<Flow.ToChildren> childFlows = new ArrayList<>();
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
@@ -39,9 +42,7 @@ final class Edge {
         this.domain = domain;
         encoder = createEncoder();
         values = memory.createArray();
-        firstChildren = memory.createArray();
-        siblings = memory.createArray();
-        domain.index().addUseMarker(firstChildren);
+        children = new ChildLists(memory, domain.index());
     }
 
     ReferenceKey createEncoder() {
@@ -66,9 +67,9 @@ final class Edge {
         return children.followLinks(values);
     }
 
-    /** Ends a chain of value ids at the first child in each list. */
+    /** Ends a chain of value ids at the start of each list. */
     void prefetchChildren(Prefetcher valueIds) {
-        valueIds.followLinks(firstChildren).followRecords(siblings, 2, 0, -1);
+        children.prefetchChildren(valueIds);
     }
 
     /** Returns the referenced row, which may be absent, or {@link Slices#NOT_FOUND}. */
@@ -79,11 +80,8 @@ final class Edge {
 
     /** Invalidates the children of {@code value} in {@code layer}. */
     void invalidateChildren(int value, Layer layer, boolean mayLose) {
-        int child = value == NOT_FOUND ? NOT_FOUND : firstChildren.getInt(value) - 1;
-        for (; child != NOT_FOUND; child = siblings.getInt(2L * child) - 1) {
-            layer.invalidateRow(child, mayLose);
-        }
-    }
+if (value != NOT_FOUND) { children.visitChildren(value, child -> layer.invalidateRow(child, mayLose)); } }
+
 
     /** States that {@code value} has got or lost its owner row. */
     void handleOwnerChange(int value) {
@@ -103,7 +101,7 @@ final class Edge {
         }
         int[] valueIds = domain.index().findIds(queuedKeys, prefetcher);
         if (!childFlows.isEmpty()) {
-            prefetchChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
+            children.followFirstChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }
         parentFlows.forEach(flow -> flow.prefetchMultisets(prefetcher.startAt(valueIds, 0, valueIds.length)));
         for (int index = 0; index < valueIds.length; index++) {
@@ -120,10 +118,8 @@ final class Edge {
         if (oldValue == newValue) {
             return;
         }
-        if (!childFlows.isEmpty()) {
-            unlinkChild(child, oldValue);
-            linkChild(child, newValue);
-        }
+        if (!childFlows.isEmpty() && oldValue != NOT_FOUND) { children.removeChild(oldValue, child); }
+if (!childFlows.isEmpty() && newValue != NOT_FOUND) { children.addChild(newValue, child); }
         setValue(child, newValue);
         for (Flow.ToChildren flow : childFlows) {
             flow.target().invalidateRow(child, true);
@@ -155,37 +151,15 @@ final class Edge {
     /** Builds the lists of children, in ascending order, after a load has set all values. */
     void linkAllChildren(int rowLimit) {
         if (!childFlows.isEmpty()) {
-            siblings.reserveBytes(2L * rowLimit * Integer.BYTES);
+            children.reserveChildren(rowLimit);
             for (int child = rowLimit - 1; child >= 0; child--) {
-                linkChild(child, getValue(child));
+                int value = getValue(child);
+if (value != NOT_FOUND) { children.addChild(value, child); }
             }
         }
     }
 
-    private void linkChild(int child, int value) {
-        if (value != NOT_FOUND) {
-            int next = firstChildren.getInt(value) - 1;
-            siblings.setInt(2L * child, next + 1);
-            siblings.setInt(2L * child + 1, 0);
-            if (next != NOT_FOUND) {
-                siblings.setInt(2L * next + 1, child + 1);
-            }
-            firstChildren.setInt(value, child + 1);
-        }
-    }
 
-    private void unlinkChild(int child, int value) {
-        if (value != NOT_FOUND) {
-            int next = siblings.getInt(2L * child) - 1;
-            int previous = siblings.getInt(2L * child + 1) - 1;
-            if (next != NOT_FOUND) {
-                siblings.setInt(2L * next + 1, previous + 1);
-            }
-            if (previous != NOT_FOUND) {
-                siblings.setInt(2L * previous, next + 1);
-            } else {
-                firstChildren.setInt(value, next + 1);
-            }
-        }
-    }
+
+
 }

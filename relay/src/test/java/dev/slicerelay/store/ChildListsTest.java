@@ -1,0 +1,45 @@
+package dev.slicerelay.store;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ChildListsTest {
+    private static final int CHILD_COUNT = 400;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 150})
+    void listsFollowRandomMoves(int valueCount, @TempDir Path directory) {
+        Random random = new Random(valueCount);
+        List<List<Integer>> expected = Stream.<List<Integer>>generate(ArrayList::new).limit(valueCount).toList();
+        Map<Integer, Integer> valuesByChild = new HashMap<>();
+        try (Storage storage = new Storage(directory, 0)) {
+            ChildLists lists = new ChildLists(storage.getMemory(), storage.createIndex(UnaryOperator.identity()));
+            for (int step = 0; step < 20_000; step++) {
+                Integer child = random.nextInt(CHILD_COUNT);
+                Integer value = valuesByChild.remove(child);
+                if (value == null) {
+                    value = random.nextInt(valueCount);
+                    valuesByChild.put(child, value);
+                    lists.addChild(value, child);
+                    expected.get(value).addFirst(child);
+                } else {
+                    lists.removeChild(value, child);
+                    expected.get(value).remove(child);
+                }
+                List<Integer> actual = new ArrayList<>();
+                lists.visitChildren(value, actual::add);
+                assertThat(actual).isEqualTo(expected.get(value));
+            }
+        }
+    }
+}
