@@ -25,17 +25,17 @@ import java.util.stream.IntStream;
 /** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
     /** Larger statements gain nothing, and their statement journal would outgrow the 64 KiB that stay in memory. */
-    private static final int PARAMETERS_PER_STATEMENT = 128;
+    private static final int PARAMETERS_PER_STATEMENT = Integer.getInteger("x.params", 128);
 
     private static final Pattern CONFLICT_CLAUSE = Pattern.compile("(?i)\\bON\\s+CONFLICT\\b");
 
     private final SqlSession session;
-    private final ValueCodec codec;
+    private final SqliteValueCodec codec;
     private final LoadPermit permit;
     private final Map<BoundTable, String> conflictPolicies = new WeakHashMap<>();
     private boolean alwaysAborting;
 
-    SqliteRowStatements(SqlSession session, ValueCodec codec, LoadPermit permit) {
+    SqliteRowStatements(SqlSession session, SqliteValueCodec codec, LoadPermit permit) {
         this.permit = permit;
         this.session = session;
         this.codec = codec;
@@ -143,7 +143,8 @@ final class SqliteRowStatements implements RowStatements {
 
     private int executeRange(String sql, Parameters parameters, int start, int end, int rowsPerStatement)
             throws SQLException {
-        PreparedStatement statement = session.prepareStatement(sql);
+        PreparedStatement prepared = session.prepareStatement(sql);
+        NativeStatement statement = new NativeStatement(prepared);
         int[] indexes = new int[parameters.indexes().size()];
         Column[] columns = new Column[indexes.length];
         for (int position = 0; position < indexes.length; position++) {
@@ -156,12 +157,12 @@ final class SqliteRowStatements implements RowStatements {
             for (int rowIndex = first; rowIndex < first + rowsPerStatement; rowIndex++) {
                 Row row = parameters.rows().getRow(rowIndex);
                 for (int position = 0; position < indexes.length; position++) {
-                    statement.setObject(++parameter, codec.encodeValue(columns[position], row, indexes[position]));
+                    codec.bindValue(statement, ++parameter, columns[position], row, indexes[position]);
                 }
             }
             count += statement.executeUpdate();
         }
-        statement.clearParameters();
+        prepared.clearParameters();
         return count;
     }
 

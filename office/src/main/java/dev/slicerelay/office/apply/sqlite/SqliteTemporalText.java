@@ -23,26 +23,27 @@ final class SqliteTemporalText {
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int CACHED_DATE_COUNT = 4096;
 
-    private final byte[] text = "2000-01-01T00:00:00.000000Z".getBytes(US_ASCII);
+    private final byte[] dateText = new byte[DATE_LENGTH];
+    private final byte[] timestampText = "2000-01-01T00:00:00.000000".getBytes(US_ASCII);
+    private final byte[] zonedText = "2000-01-01T00:00:00.000000Z".getBytes(US_ASCII);
     /** A direct-mapped cache. Days count from 1, so that 0 marks an empty slot. */
     private final int[] cachedDays = new int[CACHED_DATE_COUNT];
 
     private final byte[] cachedDates = new byte[CACHED_DATE_COUNT * DATE_LENGTH];
 
-    String formatValue(Column column, long value) {
+    /** Returns ASCII text in an array that the next call may overwrite. */
+    byte[] formatValue(Column column, long value) {
         ValueKind kind = column.kind();
         long day = kind == ValueKind.DATE ? value : Math.floorDiv(value, MICROS_PER_DAY);
         if (kind == ValueKind.TIME || day < MIN_DAY || day > MAX_DAY) {
-            return PostgresText.formatLong(column, value);
+            return PostgresText.formatLong(column, value).getBytes(US_ASCII);
         }
-        int dateOffset = findDateOffset(day);
-        if (kind == ValueKind.DATE) {
-            return new String(cachedDates, dateOffset, DATE_LENGTH, StandardCharsets.ISO_8859_1);
+        byte[] text = kind == ValueKind.DATE ? dateText : kind == ValueKind.TIMESTAMP ? timestampText : zonedText;
+        System.arraycopy(cachedDates, findDateOffset(day), text, 0, DATE_LENGTH);
+        if (kind != ValueKind.DATE) {
+            writeTimeOfDay(text, value - day * MICROS_PER_DAY);
         }
-        System.arraycopy(cachedDates, dateOffset, text, 0, DATE_LENGTH);
-        writeTimeOfDay(value - day * MICROS_PER_DAY);
-        return new String(
-                text, 0, kind == ValueKind.TIMESTAMPTZ ? text.length : text.length - 1, StandardCharsets.ISO_8859_1);
+        return text;
     }
 
     private int findDateOffset(long day) {
@@ -56,22 +57,22 @@ final class SqliteTemporalText {
         return slot * DATE_LENGTH;
     }
 
-    private void writeTimeOfDay(long micros) {
+    private static void writeTimeOfDay(byte[] text, long micros) {
         int seconds = (int) (micros / MICROS_PER_SECOND);
         int minutes = seconds / 60;
         int hours = minutes / 60;
-        writeTwoDigits(11, hours);
-        writeTwoDigits(14, minutes - hours * 60);
-        writeTwoDigits(17, seconds - minutes * 60);
+        writeTwoDigits(text, 11, hours);
+        writeTwoDigits(text, 14, minutes - hours * 60);
+        writeTwoDigits(text, 17, seconds - minutes * 60);
         int sixDigits = (int) (micros - (long) seconds * MICROS_PER_SECOND);
         int fourDigits = sixDigits / 100;
         int twoDigits = fourDigits / 100;
-        writeTwoDigits(20, twoDigits);
-        writeTwoDigits(22, fourDigits - twoDigits * 100);
-        writeTwoDigits(24, sixDigits - fourDigits * 100);
+        writeTwoDigits(text, 20, twoDigits);
+        writeTwoDigits(text, 22, fourDigits - twoDigits * 100);
+        writeTwoDigits(text, 24, sixDigits - fourDigits * 100);
     }
 
-    private void writeTwoDigits(int offset, int value) {
+    private static void writeTwoDigits(byte[] text, int offset, int value) {
         // Equals value / 10 below 100. The C1 compiler, which offices use, would emit a division.
         int tens = (value * 103) >>> 10;
         text[offset] = (byte) ('0' + tens);

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import java.nio.charset.StandardCharsets;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
@@ -32,6 +34,7 @@ final class SqliteValueCodec extends ValueCodec {
             .toArray();
 
     private final SqliteTemporalText temporalText = new SqliteTemporalText();
+    private final byte[][] buffersByLength = IntStream.range(0, 128).mapToObj(byte[]::new).toArray(byte[][]::new);
     private final Charset encoding;
 
     /** {@code encoding} is the text encoding of the database file. */
@@ -80,10 +83,49 @@ final class SqliteValueCodec extends ValueCodec {
     public Object encodeLong(Column column, long value) {
         return switch (column.kind()) {
             case INTEGER, BOOLEAN -> value;
-            case REAL -> encodeDouble(widenFloat(Float.intBitsToFloat((int) value)));
-            case DOUBLE -> encodeDouble(Double.longBitsToDouble(value));
-            case DECIMAL -> encodeDouble(convertDecimal(value, column.scale()));
-            default -> temporalText.formatValue(column, value);
+            case REAL, DOUBLE, DECIMAL -> encodeDouble(convertNumber(column, value));
+            default -> new String(temporalText.formatValue(column, value), StandardCharsets.ISO_8859_1);
+        };
+    }
+
+    /** Binds the result of {@link #encodeValue}, with no allocation for an ordinary value. */
+    void bindValue(NativeStatement statement, int parameter, Column column, Row row, int index) throws SQLException {
+        ValueKind kind = column.kind();
+        if (row.isNull(index)) {
+            statement.bindNull(parameter);
+        } else if (mayBeSurrogate(row, index)) {
+            statement.bindObject(parameter, encodeValue(column, row, index));
+        } else if (kind == ValueKind.INTEGER || kind == ValueKind.BOOLEAN) {
+            statement.bindLong(parameter, row.getLong(index));
+        } else if (kind == ValueKind.DECIMAL || kind == ValueKind.DOUBLE || kind == ValueKind.REAL) {
+            double number = convertNumber(column, row.getLong(index));
+            if (Double.isNaN(number)) {
+                statement.bindObject(parameter, encodeDouble(number));
+            } else {
+                statement.bindDouble(parameter, number);
+            }
+        } else if (kind.isLong()) {
+            statement.bindText(parameter, temporalText.formatValue(column, row.getLong(index)));
+        } else if (kind == ValueKind.BYTES) {
+            statement.bindBlob(parameter, copyBytes(row, index));
+        } else {
+            statement.bindText(parameter, copyBytes(row, index));
+        }
+    }
+
+    /** The driver binds only whole arrays. */
+    private byte[] copyBytes(Row row, int index) {
+        int length = row.getLength(index);
+        byte[] buffer = length < buffersByLength.length ? buffersByLength[length] : new byte[length];
+        System.arraycopy(row.getArray(), row.getOffset(index), buffer, 0, length);
+        return buffer;
+    }
+
+    private static double convertNumber(Column column, long value) {
+        return switch (column.kind()) {
+            case REAL -> widenFloat(Float.intBitsToFloat((int) value));
+            case DOUBLE -> Double.longBitsToDouble(value);
+            default -> convertDecimal(value, column.scale());
         };
     }
 
