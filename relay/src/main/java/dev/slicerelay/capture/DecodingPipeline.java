@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +19,7 @@ final class DecodingPipeline {
     private final RecordDecoder decoder;
     private final JournalBatch batch;
     private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
-    private List<ByteBuffer> tuples = new ArrayList<>();
+    private List<JournalTuple> tuples = new ArrayList<>();
     private long tupleBytes;
     private long pendingBytes;
 
@@ -31,9 +30,9 @@ final class DecodingPipeline {
         this.batch = batch;
     }
 
-    void addTuple(ByteBuffer tuple) throws IOException {
+    void addTuple(JournalTuple tuple) throws IOException {
         tuples.add(tuple);
-        tupleBytes += tuple.remaining();
+        tupleBytes += tuple.countBytes();
         if (tupleBytes >= BLOCK_BYTES) {
             submitBlock();
             drainBlocks(MAX_PENDING_BYTES);
@@ -46,7 +45,7 @@ final class DecodingPipeline {
     }
 
     private void submitBlock() {
-        List<ByteBuffer> block = tuples;
+        List<JournalTuple> block = tuples;
         RecordDecoder blockDecoder = decoder.copyDecoder();
         BitSet skippedTables = (BitSet) batch.unreadableTables().clone();
         pendingBlocks.add(new PendingBlock(

@@ -4,7 +4,6 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,15 +11,9 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
 
 /** Reads batches of change records under one catalog state. Not thread-safe. */
 final class JournalReader {
-
-    /** The signature, flags and extension length of binary COPY. */
-    private static final int COPY_HEADER_BYTES = 19;
 
     private static final long MEMORY_LIMIT =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
@@ -57,8 +50,8 @@ final class JournalReader {
      */
     void readBatches(Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
             throws SQLException, IOException {
-        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(buildQuery(horizons));
-        ByteBuffer tuple = readTuple(copy, COPY_HEADER_BYTES);
+        JournalQuery.TupleStream tuples = JournalQuery.queryTuples(connection, horizons);
+        JournalTuple tuple = tuples.readTuple();
         Position start = horizons.getFirst().position();
         Queue<JournalBatch> pending = new ArrayDeque<>();
         long pendingBytes = 0;
@@ -77,11 +70,10 @@ final class JournalReader {
                                 skippedTables.clone());
                 pending.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
-                // The first field, after its length, is the index of the record's batch.
-                while (tuple != null && tuple.getLong(tuple.position() + Integer.BYTES) == index) {
-                    pendingBytes += tuple.remaining();
+                while (tuple != null && tuple.batchIndex() == index) {
+                    pendingBytes += tuple.countBytes();
                     pipeline.addTuple(tuple);
-                    tuple = readTuple(copy, 0);
+                    tuple = tuples.readTuple();
                 }
                 pipeline.finishBatch();
             }
@@ -97,16 +89,6 @@ final class JournalReader {
         }
     }
 
-    private static String buildQuery(List<Horizon> horizons) {
-        List<String> snapshots =
-                horizons.stream().map(horizon -> "'" + horizon.snapshot() + "'").toList();
-        return "COPY (SELECT batch.index, xid, relation, old_row, new_row FROM unnest(ARRAY["
-                + String.join(",", snapshots.subList(0, snapshots.size() - 1))
-                + "]::pg_snapshot[], ARRAY[" + String.join(",", snapshots.subList(1, snapshots.size()))
-                + "]::pg_snapshot[]) WITH ORDINALITY batch(earlier, later, index),"
-                + " slicerelay.read_batch(earlier, later) record ORDER BY batch.index) TO STDOUT (FORMAT binary)";
-    }
-
     /** TRUNCATE is not MVCC-safe, so only a snapshot taken after the read shows that the read missed nothing. */
     private static void requireCoverage(Connection connection, Position start) throws SQLException {
         if (Horizons.findHorizon(connection, start).isEmpty()) {
@@ -120,16 +102,5 @@ final class JournalReader {
             consumer.acceptBatch(pending.element());
             pending.remove().changes().close();
         }
-    }
-
-    /** Returns the next tuple after its field count, or null at the end. The server sends one tuple per message. */
-    private static @Nullable ByteBuffer readTuple(CopyOut copy, int offset) throws SQLException {
-        byte[] message = copy.readFromCopy();
-        if (message == null) {
-            return null;
-        }
-        ByteBuffer tuple = ByteBuffer.wrap(message).position(offset);
-        boolean isTrailer = tuple.getShort() < 0;
-        return isTrailer ? readTuple(copy, 0) : tuple;
     }
 }

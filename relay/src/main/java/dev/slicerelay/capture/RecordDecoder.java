@@ -51,24 +51,22 @@ final class RecordDecoder {
     }
 
     /** Omits the records of {@code skippedTables} and of relations that are not captured. */
-    List<ChangeRecord> decodeTuples(List<ByteBuffer> tuples, BitSet skippedTables) {
+    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, BitSet skippedTables) {
         List<ChangeRecord> records = new ArrayList<>(tuples.size());
-        for (ByteBuffer tuple : tuples) {
-            skipLength(tuple).getLong();
-            long xid = skipLength(tuple).getLong();
-            long relation = Integer.toUnsignedLong(skipLength(tuple).getInt());
-            int table = tableOfRelation.getOrDefault(relation, -1);
+        for (JournalTuple tuple : tuples) {
+            int table = tableOfRelation.getOrDefault(tuple.relation(), -1);
             if (table >= 0 && !skippedTables.get(table)) {
                 records.add(
-                        xid >= state.tables().get(table).firstReliableXid()
-                                ? decodeImages(tuple, table, relation)
+                        tuple.xid() >= state.tables().get(table).firstReliableXid()
+                                ? decodeImages(tuple, table)
                                 : new ChangeRecord(table, null, null));
             }
         }
         return records;
     }
 
-    private ChangeRecord decodeImages(ByteBuffer tuple, int table, long relation) {
+    private ChangeRecord decodeImages(JournalTuple tuple, int table) {
+        long relation = tuple.relation();
         RecordParser parser = parsers.computeIfAbsent(
                 relation,
                 (long _) -> new RecordParser(
@@ -76,7 +74,7 @@ final class RecordDecoder {
                         table,
                         requireNonNull(state.tables().get(table).leaves().get(relation))));
         try {
-            return new ChangeRecord(table, decodeImage(tuple, parser), decodeImage(tuple, parser));
+            return new ChangeRecord(table, decodeImage(tuple.oldRow(), parser), decodeImage(tuple.newRow(), parser));
         } catch (MalformedDataException e) {
             // A column's type can change and change back between two horizons.
             LOG.debug(
@@ -87,17 +85,7 @@ final class RecordDecoder {
         }
     }
 
-    private byte @Nullable [] decodeImage(ByteBuffer tuple, RecordParser parser) {
-        int length = tuple.getInt();
-        if (length < 0) {
-            return null;
-        }
-        byte[] image = parser.parseRecord(tuple.array(), tuple.arrayOffset() + tuple.position(), length, scratch);
-        tuple.position(tuple.position() + length);
-        return image;
-    }
-
-    private static ByteBuffer skipLength(ByteBuffer tuple) {
-        return tuple.position(tuple.position() + Integer.BYTES);
+    private byte @Nullable [] decodeImage(@Nullable ByteBuffer text, RecordParser parser) {
+        return text == null ? null : parser.parseRecord(text.array(), text.arrayOffset(), text.remaining(), scratch);
     }
 }

@@ -1,7 +1,5 @@
 package dev.slicerelay.delivery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.delivery.SessionState.Admitting;
 import dev.slicerelay.delivery.SessionState.Closed;

@@ -123,6 +123,23 @@ class JournalTest {
     }
 
     @Test
+    void readsBatchesAtTheLimitsOfThePreparedQuery() {
+        database.execute("ALTER TABLE item ADD payload text");
+        int tupleCount = JournalQuery.MAX_BUFFERED_TUPLE_COUNT;
+        try (TestFeed feed = TestFeed.start(database)) {
+            for (String statement : List.of(
+                    "INSERT INTO item SELECT -generate_series(1, " + tupleCount + ")",
+                    "UPDATE item SET version = 1",
+                    "UPDATE item SET version = 2; INSERT INTO item VALUES (2)",
+                    "UPDATE item SET payload = repeat('é', " + JournalQuery.MAX_BUFFERED_BYTES / 3
+                            + ") WHERE id > 0")) {
+                database.execute(statement);
+                feed.assertCopies();
+            }
+        }
+    }
+
+    @Test
     void pinsHorizonOverSlowLinkWhileFeedAppends() throws Exception {
         AtomicBoolean stopped = new AtomicBoolean();
         int port = PostgresServer.getShared().getPort();
