@@ -1,13 +1,13 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import org.jspecify.annotations.Nullable;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.Codes;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
@@ -99,7 +99,8 @@ final class NativeStatement {
                     .findVirtual(
                             NativeDB.class,
                             name,
-                            MethodType.methodType(int.class, long.class, int.class).appendParameterTypes(valueType));
+                            MethodType.methodType(int.class, long.class, int.class)
+                                    .appendParameterTypes(valueType));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot access NativeDB." + name + "; put sqlite-jdbc on the class path", e);
         }

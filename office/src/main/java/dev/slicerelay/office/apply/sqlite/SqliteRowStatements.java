@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
     /** Larger statements gain nothing, and their statement journal would outgrow the 64 KiB that stay in memory. */
-    private static final int PARAMETERS_PER_STATEMENT = Integer.getInteger("x.params", 128);
+    private static final int PARAMETERS_PER_STATEMENT = 128;
 
     private static final Pattern CONFLICT_CLAUSE = Pattern.compile("(?i)\\bON\\s+CONFLICT\\b");
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ValueKind;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 

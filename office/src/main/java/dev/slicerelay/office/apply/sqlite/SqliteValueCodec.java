@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import java.nio.charset.StandardCharsets;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
@@ -12,6 +10,7 @@ import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Locale;
@@ -34,7 +33,8 @@ final class SqliteValueCodec extends ValueCodec {
             .toArray();
 
     private final SqliteTemporalText temporalText = new SqliteTemporalText();
-    private final byte[][] buffersByLength = IntStream.range(0, 128).mapToObj(byte[]::new).toArray(byte[][]::new);
+    private final byte[][] buffersByLength =
+            IntStream.range(0, 128).mapToObj(byte[]::new).toArray(byte[][]::new);
     private final Charset encoding;
 
     /** {@code encoding} is the text encoding of the database file. */
