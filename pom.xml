@@ -296,6 +296,39 @@
             </executions>
           </plugin>
           <plugin>
+            <groupId>dev.dimlight</groupId>
+            <artifactId>shellcheck-maven-plugin</artifactId>
+            <version>0.5.1</version>
+            <inherited>false</inherited>
+            <configuration>
+              <binaryResolutionMethod>embedded</binaryResolutionMethod>
+              <failBuildIfWarnings>true</failBuildIfWarnings>
+              <args>
+                <arg>--external-sources</arg>
+                <arg>--source-path=${project.basedir}</arg>
+              </args>
+              <sourceDirs>
+                <sourceDir>
+                  <directory>${project.basedir}</directory>
+                  <includes>
+                    <include>.ci/run</include>
+                    <include>bin/*</include>
+                    <include>tools/*</include>
+                    <include>cli/src/main/dist/bin/slicerelay</include>
+                    <include>cli/src/main/dist/libexec/*.sh</include>
+                  </includes>
+                </sourceDir>
+              </sourceDirs>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>check</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <groupId>de.thetaphi</groupId>
             <artifactId>forbiddenapis</artifactId>
             <version>3.11</version>

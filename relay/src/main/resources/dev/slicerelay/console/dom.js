@@ -5,7 +5,7 @@ export function getElement(id) {
 }
 
 export function fillElement(element, attributes, children) {
-  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
@@ -28,7 +28,7 @@ function patchChildren(target, source) {
     else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) patchChildren(oldNode, node);
     else oldNode.replaceWith(node);
   });
-  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  for (const node of oldNodes.slice(newNodes.length)) node.remove();
 }
 
 export function createBadge(text, severity) {
@@ -44,19 +44,29 @@ export function createError(text) {
 }
 
 export function createFigure(label, value, note, severity = '') {
-  return createElement('section', {},
+  return createElement(
+    'section',
+    {},
     createElement('div', { class: 'muted' }, label),
     createElement('div', { class: `figure-value ${severity}` }, value),
-    createElement('div', { class: 'muted' }, note));
+    createElement('div', { class: 'muted' }, note),
+  );
 }
 
 /** Each column is [heading, function from a row to the cell's content, optional class name]. */
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
   const headings = columns.map(([heading, , className = '']) => createElement('th', { class: className }, heading));
-  const createRow = (row) => createElement('tr', {},
-    ...columns.map(([, getContent, className = '']) => createElement('td', { class: className }, getContent(row))));
-  return createElement('table', {},
+  const createRow = (row) =>
+    createElement(
+      'tr',
+      {},
+      ...columns.map(([, getContent, className = '']) => createElement('td', { class: className }, getContent(row))),
+    );
+  return createElement(
+    'table',
+    {},
     createElement('thead', {}, createElement('tr', {}, ...headings)),
-    createElement('tbody', {}, ...rows.map(createRow)));
+    createElement('tbody', {}, ...rows.map(createRow)),
+  );
 }

@@ -4,7 +4,13 @@ import { renderPlot } from './plot.js';
 import { describeActivity, getLagSeverity, getOfficeSeverity, getStateSeverity } from './states.js';
 
 const INITIAL_ROW_COUNT = 50;
-const SEVERITY_LABELS = { bad: 'not receiving', warning: 'degraded', busy: 'transferring', good: 'current', inactive: 'inactive' };
+const SEVERITY_LABELS = {
+  bad: 'not receiving',
+  warning: 'degraded',
+  busy: 'transferring',
+  good: 'current',
+  inactive: 'inactive',
+};
 
 const createStateBadge = ({ state }) => createBadge(formatState(state), getStateSeverity(state));
 const getOfficeUrl = (office) => `#${new URLSearchParams({ office: office.office })}`;
@@ -26,7 +32,11 @@ const OFFICE_COLUMNS = [
   ['State', createStateBadge],
   ['Lag', (office) => (office.relay ? formatMillis(office.lagMillis) : '–'), 'number'],
   ['Rows', (office) => formatNumber(office.rowCount), 'number'],
-  ['Parked', (office) => (office.parkedCount ? createBadge(formatNumber(office.parkedCount), 'warning') : '0'), 'number'],
+  [
+    'Parked',
+    (office) => (office.parkedCount ? createBadge(formatNumber(office.parkedCount), 'warning') : '0'),
+    'number',
+  ],
   ['Held', (office) => formatNumber(office.heldCount), 'number'],
   ['Retained', (office) => formatNumber(office.retainedCount), 'number'],
   ['Relay', (office) => (office.connected ? office.relay : '–')],
@@ -41,18 +51,34 @@ function renderFigures({ source, relays, offices }) {
   const worstLagMillis = Math.max(0, ...connected.map((office) => office.lagMillis));
   const sumProperty = (property) => expected.reduce((sum, office) => sum + office[property], 0);
   const oldest = source.oldestTransaction;
-  setContent('fleet-figures',
-    createFigure('Offices connected', `${formatNumber(connected.length)} / ${formatNumber(expected.length)}`,
-      `${formatNumber(missingCount)} not connected`, missingCount > 0 ? 'warning' : ''),
+  setContent(
+    'fleet-figures',
+    createFigure(
+      'Offices connected',
+      `${formatNumber(connected.length)} / ${formatNumber(expected.length)}`,
+      `${formatNumber(missingCount)} not connected`,
+      missingCount > 0 ? 'warning' : '',
+    ),
     createFigure('Worst lag', formatMillis(worstLagMillis), 'of connected offices', getLagSeverity(worstLagMillis)),
-    createFigure('Parked rows', formatNumber(sumProperty('parkedCount')),
+    createFigure(
+      'Parked rows',
+      formatNumber(sumProperty('parkedCount')),
       `${formatNumber(sumProperty('heldCount'))} held, ${formatNumber(sumProperty('retainedCount'))} retained`,
-      sumProperty('parkedCount') > 0 ? 'warning' : ''),
-    createFigure('Relays ready', `${readyCount} / ${relays.length}`, `horizon ${formatNumber(source.horizon)}`,
-      readyCount < relays.length ? 'warning' : ''),
+      sumProperty('parkedCount') > 0 ? 'warning' : '',
+    ),
+    createFigure(
+      'Relays ready',
+      `${readyCount} / ${relays.length}`,
+      `horizon ${formatNumber(source.horizon)}`,
+      readyCount < relays.length ? 'warning' : '',
+    ),
     createFigure('Journal', formatBytes(source.journalBytes), `age ${formatMillis(source.journalAgeMillis)}`),
-    createFigure('Oldest open transaction', oldest ? formatMillis(oldest.ageMillis) : 'none',
-      oldest ? describeTransaction(oldest) : 'at the source'));
+    createFigure(
+      'Oldest open transaction',
+      oldest ? formatMillis(oldest.ageMillis) : 'none',
+      oldest ? describeTransaction(oldest) : 'at the source',
+    ),
+  );
 }
 
 function describeTransaction({ pid }) {
@@ -62,34 +88,72 @@ function describeTransaction({ pid }) {
 /** Returns the offices that match the query, with an exact match of the id first. */
 function searchOffices(offices, query) {
   const isExactMatch = (office) => office.office.toLowerCase() === query;
-  const isPartialMatch = (office) => office.office.toLowerCase().includes(query)
-    || formatState(office.state).startsWith(query)
-    || ['parked', 'held', 'retained'].some((state) => state === query && office[`${state}Count`] > 0)
-    || (office.connected && /\D/.test(query) && office.relay.toLowerCase().includes(query));
-  return [...offices.filter(isExactMatch), ...offices.filter((office) => !isExactMatch(office) && isPartialMatch(office))];
+  const isPartialMatch = (office) =>
+    office.office.toLowerCase().includes(query) ||
+    formatState(office.state).startsWith(query) ||
+    ['parked', 'held', 'retained'].some((state) => state === query && office[`${state}Count`] > 0) ||
+    (office.connected && /\D/.test(query) && office.relay.toLowerCase().includes(query));
+  return [
+    ...offices.filter(isExactMatch),
+    ...offices.filter((office) => !isExactMatch(office) && isPartialMatch(office)),
+  ];
 }
 
 function renderOffices(offices, showAll) {
   const matches = searchOffices(offices, getElement('search').value.trim().toLowerCase());
   const rows = showAll ? matches : matches.slice(0, INITIAL_ROW_COUNT);
-  setContent('office-legend', ...Object.entries(SEVERITY_LABELS).flatMap(([severity, label]) => {
-    const count = matches.filter((office) => getOfficeSeverity(office) === severity).length;
-    return count === 0 ? [] : [createElement('span', { class: severity }, `${formatNumber(count)} ${label}`)];
-  }));
-  setContent('office-grid', ...matches.map((office) => createElement('a', {
-    href: getOfficeUrl(office), class: getOfficeSeverity(office), title: `${office.office}: ${formatState(office.state)}`, tabindex: -1,
-  })));
-  setContent('offices', createTable(OFFICE_COLUMNS, rows,
-    offices.length === 0 ? 'No office has a token yet. Create one with: slicerelay token create' : 'No office matches.'));
+  setContent(
+    'office-legend',
+    ...Object.entries(SEVERITY_LABELS).flatMap(([severity, label]) => {
+      const count = matches.filter((office) => getOfficeSeverity(office) === severity).length;
+      return count === 0 ? [] : [createElement('span', { class: severity }, `${formatNumber(count)} ${label}`)];
+    }),
+  );
+  setContent(
+    'office-grid',
+    ...matches.map((office) =>
+      createElement('a', {
+        href: getOfficeUrl(office),
+        class: getOfficeSeverity(office),
+        title: `${office.office}: ${formatState(office.state)}`,
+        tabindex: -1,
+      }),
+    ),
+  );
+  setContent(
+    'offices',
+    createTable(
+      OFFICE_COLUMNS,
+      rows,
+      offices.length === 0
+        ? 'No office has a token yet. Create one with: slicerelay token create'
+        : 'No office matches.',
+    ),
+  );
   setContent('show-all', `Show all ${formatCount(matches.length, 'office')}`);
   getElement('show-all').hidden = rows.length === matches.length;
 }
 
 export function renderFleetPage({ fleet, samples }, showAll) {
   renderFigures(fleet);
-  renderPlot('lag-plot', samples, [['Worst', 'worstLagMillis', 'warning'], ['Median', 'medianLagMillis', 'busy']], formatMillis);
-  renderPlot('throughput-plot', samples,
-    [['Delivered to offices', 'deliveredRowsPerSecond', 'good'], ['Changed at the source', 'changesPerSecond', 'busy']], formatNumber);
+  renderPlot(
+    'lag-plot',
+    samples,
+    [
+      ['Worst', 'worstLagMillis', 'warning'],
+      ['Median', 'medianLagMillis', 'busy'],
+    ],
+    formatMillis,
+  );
+  renderPlot(
+    'throughput-plot',
+    samples,
+    [
+      ['Delivered to offices', 'deliveredRowsPerSecond', 'good'],
+      ['Changed at the source', 'changesPerSecond', 'busy'],
+    ],
+    formatNumber,
+  );
   setContent('relays', createTable(RELAY_COLUMNS, fleet.relays, 'No relay has published its state.'));
   renderOffices(fleet.offices, showAll);
 }

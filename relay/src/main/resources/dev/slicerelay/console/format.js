@@ -14,11 +14,21 @@ function formatQuantity(value, units) {
 }
 
 export function formatMillis(millis) {
-  return formatQuantity(millis, [[86_400_000, 'd'], [3_600_000, 'h'], [60_000, 'min'], [1000, 's'], [1, 'ms']]);
+  return formatQuantity(millis, [
+    [86_400_000, 'd'],
+    [3_600_000, 'h'],
+    [60_000, 'min'],
+    [1000, 's'],
+    [1, 'ms'],
+  ]);
 }
 
 export function formatBytes(byteCount) {
-  return formatQuantity(byteCount, [[2 ** 30, 'GiB'], [2 ** 20, 'MiB'], [2 ** 10, 'KiB']]);
+  return formatQuantity(byteCount, [
+    [2 ** 30, 'GiB'],
+    [2 ** 20, 'MiB'],
+    [2 ** 10, 'KiB'],
+  ]);
 }
 
 export function formatTime(epochMillis) {

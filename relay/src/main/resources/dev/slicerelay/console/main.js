@@ -17,11 +17,12 @@ function renderPage() {
   const officeId = new URLSearchParams(location.hash.slice(1)).get('office');
   document.title = officeId === null ? 'slicerelay' : `Office ${officeId} · slicerelay`;
   document.querySelector('main').classList.toggle('stale', failure !== '');
-  setContent('problems', ...(failure ? [failure] : view.fleet?.problems ?? []).map(createError));
+  setContent('problems', ...(failure ? [failure] : (view.fleet?.problems ?? [])).map(createError));
   getElement('sign-in').hidden = view.signedIn || !view.confidential;
   getElement('sign-out').hidden = !view.signedIn;
   getElement('use-tls').hidden = view.confidential;
-  getElement('use-tls').href = `https://${location.hostname}:${location.port || 80}${location.pathname}${location.hash}`;
+  getElement('use-tls').href =
+    `https://${location.hostname}:${location.port || 80}${location.pathname}${location.hash}`;
   getElement('fleet-page').hidden = !view.fleet || officeId !== null;
   getElement('office-page').hidden = !view.fleet || officeId === null;
   if (officeId === null || !view.signedIn) clearRowData();
@@ -36,7 +37,9 @@ async function refreshView() {
   const latest = await fetchResource('fleet', {}, REFRESH_TIMEOUT_MILLIS).catch(() => null);
   if (refreshNumber === refreshCount) {
     view = { ...view, ...latest, fleet: latest?.fleet ?? view.fleet };
-    failure = latest?.fleet ? '' : `This relay ${latest ? 'cannot read the source' : 'does not answer'}, so this page is not current.`;
+    failure = latest?.fleet
+      ? ''
+      : `This relay ${latest ? 'cannot read the source' : 'does not answer'}, so this page is not current.`;
     if (!failure) setContent('updated', `Updated ${formatTime(Date.now())}`);
     renderPage();
   }

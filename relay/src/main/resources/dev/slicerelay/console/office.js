@@ -1,12 +1,25 @@
 import { fetchResource } from './api.js';
-import { createBadge, createElement, createError, createFigure, createNote, createTable, getElement, setContent } from './dom.js';
+import {
+  createBadge,
+  createElement,
+  createError,
+  createFigure,
+  createNote,
+  createTable,
+  getElement,
+  setContent,
+} from './dom.js';
 import { formatCount, formatMillis, formatNumber, formatState } from './format.js';
 import { describeActivity, getLagSeverity, getStateSeverity } from './states.js';
 
 const LEDGER_COLUMNS = [
   ['Table', (table) => table.table],
-  ...[['Rows', 'rowCount'], ['Parked', 'parkedCount'], ['Held', 'heldCount'], ['Retained', 'retainedCount']]
-    .map(([heading, property]) => [heading, (table) => formatNumber(table[property]), 'number']),
+  ...[
+    ['Rows', 'rowCount'],
+    ['Parked', 'parkedCount'],
+    ['Held', 'heldCount'],
+    ['Retained', 'retainedCount'],
+  ].map(([heading, property]) => [heading, (table) => formatNumber(table[property]), 'number']),
 ];
 
 /** The latest request for each panel. The answer to any other is discarded. */
@@ -46,12 +59,15 @@ function createException(root) {
     form.scrollIntoView({ block: 'nearest' });
   });
   const dependents = root.dependents.join(', ') + (root.dependentCount > root.dependents.length ? ', …' : '');
-  return createElement('div', { class: 'exception' },
+  return createElement(
+    'div',
+    { class: 'exception' },
     explainButton,
     createBadge(root.state, root.state === 'parked' ? 'warning' : 'inactive'),
     createElement('code', {}, `${root.table}(${root.key})`),
     createElement('pre', {}, root.reason),
-    root.dependentCount === 0 ? '' : createNote(`Holds back ${formatCount(root.dependentCount, 'row')}: ${dependents}`));
+    root.dependentCount === 0 ? '' : createNote(`Holds back ${formatCount(root.dependentCount, 'row')}: ${dependents}`),
+  );
 }
 
 function loadExceptions() {
@@ -60,7 +76,9 @@ function loadExceptions() {
     const omittedCount = roots.reduce((count, root) => count - 1 - root.dependentCount, entryCount);
     return [
       ...roots.map(createException),
-      omittedCount > 0 ? createNote(`${formatNumber(omittedCount)} more. To list them all, run: slicerelay parked list --json`) : '',
+      omittedCount > 0
+        ? createNote(`${formatNumber(omittedCount)} more. To list them all, run: slicerelay parked list --json`)
+        : '',
     ];
   });
 }
@@ -70,7 +88,7 @@ export function clearRowData() {
   shownOfficeId = null;
   shownExceptionCounts = '';
   latestRequests.clear();
-  ['ledger', 'exceptions'].forEach((id) => setContent(id, createNote('Loading.')));
+  for (const id of ['ledger', 'exceptions']) setContent(id, createNote('Loading.'));
   setContent('explanation');
   getElement('explain-form').reset();
 }
@@ -97,13 +115,30 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
   getElement('sign-in-notice').hidden = !office || signedIn;
   getElement('row-data').hidden = !office || !signedIn;
   if (!office) return;
-  setContent('office-figures',
-    createFigure('State', formatState(office.state), office.connected ? `on ${office.relay}` : 'not connected', getStateSeverity(office.state)),
-    createFigure('Lag', formatMillis(office.lagMillis), `at horizon ${formatNumber(office.position.horizon)}`, getLagSeverity(office.lagMillis)),
+  setContent(
+    'office-figures',
+    createFigure(
+      'State',
+      formatState(office.state),
+      office.connected ? `on ${office.relay}` : 'not connected',
+      getStateSeverity(office.state),
+    ),
+    createFigure(
+      'Lag',
+      formatMillis(office.lagMillis),
+      `at horizon ${formatNumber(office.position.horizon)}`,
+      getLagSeverity(office.lagMillis),
+    ),
     createFigure('Rows', formatNumber(office.rowCount), 'in the office database'),
-    createFigure('Parked', formatNumber(office.parkedCount), 'refused by the office', office.parkedCount > 0 ? 'warning' : ''),
+    createFigure(
+      'Parked',
+      formatNumber(office.parkedCount),
+      'refused by the office',
+      office.parkedCount > 0 ? 'warning' : '',
+    ),
     createFigure('Held', formatNumber(office.heldCount), 'waiting for a parent'),
-    createFigure('Retained', formatNumber(office.retainedCount), 'still referenced'));
+    createFigure('Retained', formatNumber(office.retainedCount), 'still referenced'),
+  );
   if (signedIn) renderRowData(office);
 }
 

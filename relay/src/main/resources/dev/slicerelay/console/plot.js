@@ -23,22 +23,44 @@ export function renderPlot(id, samples, series, formatValue) {
   }
   const startMillis = samples[0].timeMillis;
   const spanMillis = samples.at(-1).timeMillis - startMillis;
-  const limit = roundUpLimit(Math.max(10, ...series.flatMap(([, property]) => samples.map((sample) => sample[property]))));
+  const limit = roundUpLimit(
+    Math.max(10, ...series.flatMap(([, property]) => samples.map((sample) => sample[property]))),
+  );
   const scaleX = (fraction) => AREA.left + fraction * (AREA.right - AREA.left);
   const scaleY = (fraction) => AREA.bottom - fraction * (AREA.bottom - AREA.top);
-  const axes = [[0, 'start'], [0.5, 'middle'], [1, 'end']].flatMap(([fraction, anchor]) => [
+  const axes = [
+    [0, 'start'],
+    [0.5, 'middle'],
+    [1, 'end'],
+  ].flatMap(([fraction, anchor]) => [
     createShape('line', { x1: AREA.left, x2: AREA.right, y1: scaleY(fraction), y2: scaleY(fraction) }),
-    createShape('text', { x: AREA.left - 8, y: scaleY(fraction) + 4, 'text-anchor': 'end' }, formatValue(fraction * limit)),
-    createShape('text', { x: scaleX(fraction), y: HEIGHT - 3, 'text-anchor': anchor }, formatTime(startMillis + fraction * spanMillis)),
+    createShape(
+      'text',
+      { x: AREA.left - 8, y: scaleY(fraction) + 4, 'text-anchor': 'end' },
+      formatValue(fraction * limit),
+    ),
+    createShape(
+      'text',
+      { x: scaleX(fraction), y: HEIGHT - 3, 'text-anchor': anchor },
+      formatTime(startMillis + fraction * spanMillis),
+    ),
   ]);
-  const formatPath = (property) => samples.map((sample, index) => {
-    const continuous = index > 0 && sample.timeMillis - samples[index - 1].timeMillis < MAX_SAMPLE_GAP_MILLIS;
-    return `${continuous ? 'L' : 'M'}${scaleX((sample.timeMillis - startMillis) / spanMillis)},${scaleY(sample[property] / limit)}`;
-  }).join('');
-  const paths = series.map(([, property, className]) => createShape('path', { class: className, d: formatPath(property) }));
+  const formatPath = (property) =>
+    samples
+      .map((sample, index) => {
+        const continuous = index > 0 && sample.timeMillis - samples[index - 1].timeMillis < MAX_SAMPLE_GAP_MILLIS;
+        return `${continuous ? 'L' : 'M'}${scaleX((sample.timeMillis - startMillis) / spanMillis)},${scaleY(sample[property] / limit)}`;
+      })
+      .join('');
+  const paths = series.map(([, property, className]) =>
+    createShape('path', { class: className, d: formatPath(property) }),
+  );
   const legend = series.map(([label, property, className]) =>
-    createElement('span', { class: className }, `${label}: ${formatValue(samples.at(-1)[property])}`));
-  setContent(id,
+    createElement('span', { class: className }, `${label}: ${formatValue(samples.at(-1)[property])}`),
+  );
+  setContent(
+    id,
     createElement('div', { class: 'legend' }, ...legend),
-    createShape('svg', { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, 'aria-hidden': true }, ...axes, ...paths));
+    createShape('svg', { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, 'aria-hidden': true }, ...axes, ...paths),
+  );
 }
