@@ -55,5 +55,5 @@ By reading:
 - Batch sizes are estimates. About 1,000 rows of several megabytes each can still exhaust an office's heap, if they
   directly follow small rows or are all retained.
 - `money` is formatted under `lc_monetary = C`, so SQLite shows two decimals whatever the source's currency has.
-- Renaming an object changes the text of a `regclass` or `regrole` value with no record. `init` now refuses such a column or array. Inside a composite type, only `verify` finds the change.
+- Renaming an object changes the text of a `regclass` or `regrole` value with no record. `init` now refuses such a column or array. It was later extended to domains, ranges and composite types that contain one, at any depth.
 - The store, the closure, the office's migrations and most commands were not read.

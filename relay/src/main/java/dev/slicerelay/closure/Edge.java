@@ -1,13 +1,12 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.ChildLists;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.store.ChildLists;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.Prefetcher;
@@ -25,11 +24,11 @@ final class Edge {
     final KeyDomain domain;
     private final Schema schema;
     private final ReferenceKey encoder;
-    
-/** For each child, its value id plus one. */
-private final PagedArray values;
 
-private final ChildLists children;
+    /** For each child, its value id plus one. */
+    private final PagedArray values;
+
+    private final ChildLists children;
 
     private final List<Flow.ToChildren> childFlows = new ArrayList<>();
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
@@ -80,8 +79,10 @@ private final ChildLists children;
 
     /** Invalidates the children of {@code value} in {@code layer}. */
     void invalidateChildren(int value, Layer layer, boolean mayLose) {
-if (value != NOT_FOUND) { children.visitChildren(value, child -> layer.invalidateRow(child, mayLose)); } }
-
+        if (value != NOT_FOUND) {
+            children.visitChildren(value, child -> layer.invalidateRow(child, mayLose));
+        }
+    }
 
     /** States that {@code value} has got or lost its owner row. */
     void handleOwnerChange(int value) {
@@ -118,8 +119,12 @@ if (value != NOT_FOUND) { children.visitChildren(value, child -> layer.invalidat
         if (oldValue == newValue) {
             return;
         }
-        if (!childFlows.isEmpty() && oldValue != NOT_FOUND) { children.removeChild(oldValue, child); }
-if (!childFlows.isEmpty() && newValue != NOT_FOUND) { children.addChild(newValue, child); }
+        if (!childFlows.isEmpty() && oldValue != NOT_FOUND) {
+            children.removeChild(oldValue, child);
+        }
+        if (!childFlows.isEmpty() && newValue != NOT_FOUND) {
+            children.addChild(newValue, child);
+        }
         setValue(child, newValue);
         for (Flow.ToChildren flow : childFlows) {
             flow.target().invalidateRow(child, true);
@@ -154,12 +159,10 @@ if (!childFlows.isEmpty() && newValue != NOT_FOUND) { children.addChild(newValue
             children.reserveChildren(rowLimit);
             for (int child = rowLimit - 1; child >= 0; child--) {
                 int value = getValue(child);
-if (value != NOT_FOUND) { children.addChild(value, child); }
+                if (value != NOT_FOUND) {
+                    children.addChild(value, child);
+                }
             }
         }
     }
-
-
-
-
 }

@@ -10,7 +10,7 @@ public final class SetUnion {
 
     private final SetStore sets;
     private final BlockAllocator allocator;
-private final DecodedSetCache decodedSets;
+    private final DecodedSetCache decodedSets;
     private final SetDelta delta = new SetDelta();
     private final long[] words = new long[SetStore.MAX_WORDS];
     private final long[] comparedWords = new long[SetStore.MAX_WORDS];
@@ -20,19 +20,19 @@ private final DecodedSetCache decodedSets;
     SetUnion(SetStore sets) {
         this.sets = sets;
         allocator = sets.getHeap().createAllocator();
-decodedSets = new DecodedSetCache(sets);
+        decodedSets = new DecodedSetCache(sets);
     }
 
     public void addSet(int set) {
         if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
             firstSet = set;
         } else if (set >= SetStore.FIRST_STORED_SET && set != firstSet) {
-long[] union = editWords();
-long[] added = decodedSets.getWords(set);
-for (int index = 0; index < added.length; index++) {
-union[index] |= added[index];
-}
-} else if (set != EMPTY && set != firstSet) {
+            long[] union = editWords();
+            long[] added = decodedSets.getWords(set);
+            for (int index = 0; index < added.length; index++) {
+                union[index] |= added[index];
+            }
+        } else if (set != EMPTY && set != firstSet) {
             sets.addWords(set, editWords());
         }
     }

@@ -41,24 +41,6 @@ class TriggerLockTest {
         executor.close();
     }
 
-    private Future<?> startInstallation(String table) {
-        return executor.submit(() -> {
-            TestFeed.installRules(database, TestFeed.formatRules(table));
-            return true;
-        });
-    }
-
-    /** Runs {@code sql} on {@code connection} while a trigger change waits for {@code relation}. */
-    private static void executeDuringLockWait(Connection connection, String relation, String sql) throws SQLException {
-        Sql.executeScript(connection, """
-                DO $$ BEGIN
-                    WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'RELATION'::regclass AND NOT granted) LOOP
-                        ASSERT clock_timestamp() < statement_timestamp() + '1 minute';
-                        PERFORM pg_sleep(0.005);
-                    END LOOP;
-                END $$;""".replace("RELATION", relation) + sql);
-    }
-
     @Test
     void restoresTriggerUnderContinuouslyOverlappingWriters() throws Exception {
         TestFeed.installRules(database, TestFeed.formatRules("item"));
@@ -94,12 +76,18 @@ class TriggerLockTest {
     @CsvSource({"item, item, TRUNCATE item", "sale, sale_1, INSERT INTO sale VALUES (1)"})
     void writerThatNeedsAnotherLockIsNoDeadlockVictim(String table, String relation, String sql) throws Exception {
 
+        TestFeed.installRules(database, TestFeed.formatRules("branch"));
         try (Connection writer = database.connect()) {
             Sql.executeScript(writer, "BEGIN; DELETE FROM " + relation);
-            Future<?> installation = startInstallation(table);
-            assertThatCode(() -> executeDuringLockWait(writer, relation, sql + "; COMMIT"))
+            Future<?> attempt =
+                    executor.submit(() -> database.execute("SELECT slicerelay.create_trigger('" + table + "', 3000)"));
+            String waiterCount =
+                    "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = '" + relation + "'::regclass";
+            TestFeed.waitUntil(() -> attempt.isDone() || database.queryLong(waiterCount) > 0);
+
+            // The attempt's only deadlock check runs after one second, so the writer's check would find the cycle.
+            assertThatCode(() -> Sql.executeScript(writer, "SELECT pg_sleep(1.1);" + sql + "; COMMIT"))
                     .doesNotThrowAnyException();
-            installation.get();
         }
     }
 

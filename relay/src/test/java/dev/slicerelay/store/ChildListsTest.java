@@ -1,17 +1,18 @@
 package dev.slicerelay.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.function.UnaryOperator;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ChildListsTest {
     private static final int CHILD_COUNT = 400;
@@ -20,7 +21,8 @@ class ChildListsTest {
     @ValueSource(ints = {1, 8, 150})
     void listsFollowRandomMoves(int valueCount, @TempDir Path directory) {
         Random random = new Random(valueCount);
-        List<List<Integer>> expected = Stream.<List<Integer>>generate(ArrayList::new).limit(valueCount).toList();
+        List<List<Integer>> expected =
+                Stream.<List<Integer>>generate(ArrayList::new).limit(valueCount).toList();
         Map<Integer, Integer> valuesByChild = new HashMap<>();
         try (Storage storage = new Storage(directory, 0)) {
             ChildLists lists = new ChildLists(storage.getMemory(), storage.createIndex(UnaryOperator.identity()));

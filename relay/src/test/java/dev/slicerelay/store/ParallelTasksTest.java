@@ -1,23 +1,25 @@
 package dev.slicerelay.store;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
-import java.util.concurrent.locks.LockSupport;
-import dev.slicerelay.model.MalformedDataException;
-import java.util.Queue;
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.MalformedDataException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class ParallelTasksTest {
     @Test
     void runsEachTaskOnce() {
         Queue<Integer> tasks = new ConcurrentLinkedQueue<>();
         ParallelTasks.runTasks(30, outer -> ParallelTasks.runTasks(30, inner -> tasks.add(30 * outer + inner)));
-        assertThat(tasks.stream().sorted().toList()).isEqualTo(IntStream.range(0, 900).boxed().toList());
+        assertThat(tasks.stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, 900).boxed().toList());
     }
 
     @Test
