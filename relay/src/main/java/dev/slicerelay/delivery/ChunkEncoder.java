@@ -28,12 +28,14 @@ final class ChunkEncoder {
     private final int chunkBytes;
     private final int minCachedRowCount;
     private final Cache<CacheKey, Chunk> cache;
+    private final LargeRowBudget budget;
 
     private record CacheKey(RowGroup group, int firstRow) {}
 
     ChunkEncoder(Ledger ledger, DeliveryOptions options, LongSupplier nanoClock) {
         this.ledger = ledger;
         chunkBytes = options.chunkBytes();
+        budget = new LargeRowBudget(options.largeRowBytes());
         minCachedRowCount = options.inlineEntryCount() / 16;
         cache = Caffeine.newBuilder()
                 .maximumWeight(CACHE_BYTES)
@@ -42,6 +44,16 @@ final class ChunkEncoder {
                 .ticker(nanoClock::getAsLong)
                 .executor(Runnable::run)
                 .build();
+    }
+
+    LargeRowBudget getBudget() {
+        return budget;
+    }
+
+    /** Returns the size of a row that is larger than a chunk should be, and 0 for any other row. */
+    int getLargeRowBytes(RowGroup group, int row) {
+        int byteCount = group.getStoredBytes(ledger.getImages(), row);
+        return byteCount > chunkBytes ? byteCount : 0;
     }
 
     /** Encodes as many rows from {@code firstRow} on as fit in one chunk. */

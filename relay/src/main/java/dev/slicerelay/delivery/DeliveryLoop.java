@@ -15,6 +15,7 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -25,6 +26,8 @@ import java.util.function.Supplier;
  * DeliveryState}. The link's thread owns all state.
  */
 final class DeliveryLoop {
+    private static final long BUDGET_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
     private final DeliveryRuntime runtime;
     private final DeliveryOptions options;
     private final SessionObserver observer;
@@ -102,7 +105,7 @@ final class DeliveryLoop {
         CompletableFuture<Work> work = state.getUnfinishedWork();
         enterState(new Stopped());
         auditor.stop();
-        return work;
+        return work.thenApply(Work::discardChunks);
     }
 
     /** See {@link Auditor#requestAudit}. */
@@ -187,6 +190,8 @@ final class DeliveryLoop {
     void onWritable() {
         if (state instanceof AwaitingWritable(Transfer transfer)) {
             continueTransfer(transfer);
+        } else if (state instanceof AwaitingAck(Transfer transfer)) {
+            transfer.releaseBudget();
         }
     }
 
@@ -284,7 +289,7 @@ final class DeliveryLoop {
         pacer.onDeliveryBegun(runtime.getNanos());
         link.send(begin);
         if (transfer.getId() == Transfer.INLINE_ID) {
-            transfer.encodeChunks(options.turnBytes()).forEach(link::send);
+            transfer.encodeSmallRows(options.turnBytes()).forEach(link::send);
         }
         continueTransfer(transfer);
     }
@@ -294,6 +299,9 @@ final class DeliveryLoop {
         if (transfer.isComplete()) {
             link.send(new Message.Commit(transfer.getTarget()));
             enterState(new AwaitingAck(transfer));
+            if (link.isWritable()) {
+                transfer.releaseBudget();
+            }
         } else if (transfer.needsCatchUp()) {
             runTransferStep(runtime.planningExecutor(), transfer, () -> planner.appendCatchUp(transfer));
         } else if (link.isWritable()) {
@@ -310,7 +318,9 @@ final class DeliveryLoop {
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
     private void runTransferStep(Executor worker, Transfer transfer, Supplier<Work> step) {
         awaitWork(new Work.Sending(transfer).continueOn(worker, step), next -> {
-            if (next instanceof Work.Sending sending) {
+            if (next instanceof Work.Sending && transfer.isThrottled()) {
+                executor.scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
+            } else if (next instanceof Work.Sending sending) {
                 sending.chunks().forEach(link::send);
                 continueTransfer(transfer);
             } else {

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param inlineEntryCount the largest delivery that is planned on the link's own thread
  * @param chunkBytes the uncompressed size at which a chunk ends
  * @param turnBytes what a transfer may encode before the next office has its turn
+ * @param largeRowBytes the total size of the rows above {@code chunkBytes} that all transfers may have in memory
  */
 public record DeliveryOptions(
         Duration deliveryInterval,
@@ -21,7 +22,8 @@ public record DeliveryOptions(
         Duration auditInterval,
         int inlineEntryCount,
         int chunkBytes,
-        int turnBytes) {
+        int turnBytes,
+        long largeRowBytes) {
     public static final DeliveryOptions DEFAULT = new DeliveryOptions(
             Duration.ofMillis(160),
             Duration.ofSeconds(5),
@@ -29,5 +31,6 @@ public record DeliveryOptions(
             Duration.ofSeconds(30),
             4096,
             256 << 10,
-            128 << 10);
+            128 << 10,
+            Runtime.getRuntime().maxMemory() / 16);
 }

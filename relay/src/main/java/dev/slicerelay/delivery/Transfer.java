@@ -30,6 +30,8 @@ final class Transfer implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
     private long requiredHorizon;
+    private int reservedBytes;
+    private boolean throttled;
 
     private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
 
@@ -126,24 +128,59 @@ final class Transfer implements AutoCloseable {
         return true;
     }
 
-    /** Encodes chunks until they reach {@code maxBytes} or the plan ends. */
-    List<Chunk> encodeChunks(int maxBytes) {
+    /** Encodes chunks until they reach {@code maxBytes}, the plan ends or a large row is next. */
+    List<Chunk> encodeSmallRows(int maxBytes) {
         List<Chunk> chunks = new ArrayList<>();
         long endByteCount = getSentByteCount() + maxBytes;
         while (!isPlanSent() && getSentByteCount() < endByteCount) {
-            chunks.add(encodeNextChunk());
+            RowGroup group = readGroup();
+            if (generation.encoder().getLargeRowBytes(group, cursors.getLast().row()) > 0) {
+                break;
+            }
+            chunks.add(encodeNextChunk(group));
         }
         return chunks;
     }
 
+    /** Encodes small rows, or else one large row. Returns no chunk if the {@link LargeRowBudget} is exhausted. */
+    List<Chunk> encodeChunks(int maxBytes) {
+        releaseBudget();
+        RowGroup group = readGroup();
+        int byteCount =
+                generation.encoder().getLargeRowBytes(group, cursors.getLast().row());
+        throttled = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(byteCount);
+        if (throttled) {
+            return List.of();
+        }
+        reservedBytes = byteCount;
+        return byteCount == 0 ? encodeSmallRows(maxBytes) : List.of(encodeNextChunk(group));
+    }
+
+    /** Returns whether the last {@link #encodeChunks} found the budget exhausted. */
+    boolean isThrottled() {
+        return throttled;
+    }
+
+    /** Records that no link holds the chunks encoded so far. */
+    void releaseBudget() {
+        if (reservedBytes > 0) {
+            generation.encoder().getBudget().releaseBytes(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
     @Override
     public void close() {
+        releaseBudget();
         plans.forEach(Plan::close);
     }
 
-    private Chunk encodeNextChunk() {
+    private RowGroup readGroup() {
+        return plans.getLast().readGroup(cursors.getLast().group());
+    }
+
+    private Chunk encodeNextChunk(RowGroup group) {
         Cursor cursor = cursors.getLast();
-        RowGroup group = plans.getLast().readGroup(cursor.group());
         ChunkEncoder encoder = generation.encoder();
         Chunk chunk;
         int rowCount;

@@ -25,6 +25,11 @@ sealed interface Work extends AutoCloseable {
         });
     }
 
+    /** Returns this work without the chunks that it has encoded for a connection that is now closed. */
+    default Work discardChunks() {
+        return this;
+    }
+
     @Override
     void close();
 
@@ -46,6 +51,12 @@ sealed interface Work extends AutoCloseable {
     record Sending(Transfer transfer, List<Message.Chunk> chunks) implements Work {
         Sending(Transfer transfer) {
             this(transfer, List.of());
+        }
+
+        @Override
+        public Work discardChunks() {
+            transfer.releaseBudget();
+            return new Sending(transfer);
         }
 
         @Override

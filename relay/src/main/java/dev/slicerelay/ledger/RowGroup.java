@@ -28,7 +28,30 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
      */
     public record Entry(byte[] image, byte @Nullable [] oldImage) {}
 
-    /** Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row above {@link ChunkCodec#MAX_ROW_BYTES} is returned alone. */
+    /** Returns the stored size of the versions that {@link #readEntries} reads for the row at {@code rowIndex}. */
+    public int getStoredBytes(RowImages images, int rowIndex) {
+        if (byKey) {
+            return 0;
+        }
+        ByteReader input = new ByteReader(data.array());
+        long address = RowImages.ABSENT;
+        long oldAddress = RowImages.ABSENT;
+        for (int row = 0; row <= rowIndex; row++) {
+            address += input.readSigned();
+            oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+        }
+        return sumStoredBytes(images, address, oldAddress);
+    }
+
+    private static int sumStoredBytes(RowImages images, long address, long oldAddress) {
+        return images.getStoredBytes(address)
+                + (oldAddress == RowImages.ABSENT ? 0 : images.getStoredBytes(oldAddress));
+    }
+
+    /**
+     * Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row
+     * whose stored size exceeds {@code maxBytes} is never added to other rows.
+     */
     public List<Entry> readEntries(Schema schema, RowImages images, int firstRow, int maxBytes) {
         Table definition = schema.getTable(table);
         RowReader reader = new RowReader(definition.columns());
@@ -41,14 +64,15 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
             byte[] key = byKey ? input.readBytes() : null;
             address += byKey ? 0 : input.readSigned();
             long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+            if (row > firstRow && !byKey && sumStoredBytes(images, address, oldAddress) > maxBytes) {
+                break;
+            }
             if (row >= firstRow) {
                 byte[] image = key != null ? key : images.readImage(address);
                 if (operation == Operation.DELETE && !byKey) {
                     image = RowWriter.encodeKey(definition, reader.wrap(image));
                 }
-                if (image.length > ChunkCodec.MAX_ROW_BYTES && !entries.isEmpty()) {
-                    break;
-                }
+
                 byte[] oldImage = oldAddress == RowImages.ABSENT ? null : images.readImage(oldAddress);
                 entries.add(new Entry(image, oldImage));
                 byteCount += (long) image.length + (oldImage == null ? 0 : oldImage.length);

@@ -60,6 +60,16 @@ final class ImageLog implements RowImages, AutoCloseable {
     }
 
     @Override
+    public int getStoredBytes(long address) {
+        try {
+            return getSegment(address).getFrameBytes((int) address);
+        } catch (InternalError | MalformedDataException e) {
+            throw recordDamage(new MalformedDataException(
+                    "cannot read the length at image address 0x" + Long.toHexString(address), e));
+        }
+    }
+
+    @Override
     public long getChangedHorizon(long address) {
         return readRecord(address).changedHorizon();
     }

@@ -10,6 +10,9 @@ public interface RowImages {
 
     byte[] readImage(long address);
 
+    /** Returns the size of a version with its header, without reading its image. */
+    int getStoredBytes(long address);
+
     /** Loads the start of each version into the cache, as a {@link Prefetcher} does. Overwrites {@code addresses}. */
     void prefetchImages(long[] addresses);
 

@@ -56,7 +56,8 @@ final class SimulatedRelay {
                 environment.hasRoutineAudits ? environment.chooseDuration(2_000, 20_000) : Duration.ofMinutes(2),
                 environment.chooseInt(0, 16, 64, 4096),
                 environment.chooseInt(1, 100, 1 << 18),
-                environment.chooseInt(1, 200, 1 << 17));
+                environment.chooseInt(1, 200, 1 << 17),
+                environment.chooseInt(1, 1 << 20));
         instance = createInstance();
         instance.process().kill();
     }
