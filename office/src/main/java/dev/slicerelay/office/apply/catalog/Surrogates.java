@@ -29,7 +29,7 @@ public final class Surrogates {
     private final LinkedHashMap<Long, Object> originals = new LinkedHashMap<>();
 
     /** Returns whether the non-NULL value at {@code index} has the form of a surrogate. */
-    static boolean matchesForm(Row row, int index) {
+    public static boolean matchesForm(Row row, int index) {
         return row.isLong(index)
                 ? matchesForm(row.getLong(index))
                 : row.getLength(index) == BYTE_COUNT && row.getArray()[row.getOffset(index)] == MARKER;

@@ -13,6 +13,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Properties;
 import java.util.Set;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutor;
 
 /** A PostgreSQL database. The writer's session holds an advisory lock, which keeps out a second office process. */
 public final class PostgresBackend implements Backend {
@@ -54,8 +56,15 @@ public final class PostgresBackend implements Backend {
         // With binary transfer, getString returns the driver's text form instead of the server's.
         properties.setProperty("binaryTransfer", "false");
         properties.setProperty("tcpKeepAlive", "true");
+        properties.setProperty("preferQueryMode", "extended");
+        properties.setProperty("prepareThreshold", "1");
         SqlSession session = new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));
         try {
+            QueryExecutor executor =
+                    session.getConnection().unwrap(BaseConnection.class).getQueryExecutor();
+            for (BinaryType type : BinaryType.values()) {
+                executor.addBinarySendOid(type.arrayOid);
+            }
             session.executeScript("postgres/session");
             session.executeSql(setupSql);
             session.getConnection().setAutoCommit(false);

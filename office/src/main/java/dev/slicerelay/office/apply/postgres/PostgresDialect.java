@@ -32,7 +32,7 @@ final class PostgresDialect implements Dialect {
     private static final String CATALOG_VERSION_QUERY = SqlText.loadResource("postgres/catalog-version");
 
     private final SqlSession session;
-    private final RowStatements rowStatements;
+    private final PostgresRowStatements rowStatements;
 
     PostgresDialect(SqlSession session, Surrogates surrogates) {
         this.session = session;
@@ -142,6 +142,11 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public void prepareLoad() {
+        rowStatements.setLoading(true);
+    }
+
+    @Override
     public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
         session.executeUpdate("SET CONSTRAINTS ALL DEFERRED");
     }
@@ -165,11 +170,13 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public void commitTransaction() throws SQLException {
+        rowStatements.setLoading(false);
         session.getConnection().commit();
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
+        rowStatements.setLoading(false);
         session.getConnection().rollback();
     }
 

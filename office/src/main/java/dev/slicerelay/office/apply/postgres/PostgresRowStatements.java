@@ -1,9 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
-import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -22,14 +20,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 
-/** PostgreSQL's row statements: COPY for inserts, and one statement over unnested text arrays for everything else. */
+/** PostgreSQL's row statements: COPY for many inserts, and one statement over unnested arrays for everything else. */
 final class PostgresRowStatements implements RowStatements {
+    /** A COPY in a savepoint takes four round trips, and a prepared INSERT one. */
+    private static final int MIN_COPY_ROW_COUNT = 512;
+
+    /** A plan that was made for an almost empty table may read all of it for each input row. */
+    private static final int INSERTED_ROWS_PER_PLAN = 5_000;
+
     private final Dialect dialect;
     private final ValueCodec codec;
+    private boolean loading;
+    private long insertedRowCount;
 
     PostgresRowStatements(Dialect dialect, ValueCodec codec) {
         this.dialect = dialect;
@@ -41,8 +46,14 @@ final class PostgresRowStatements implements RowStatements {
         return codec;
     }
 
+    /** Makes every chunk use a savepoint, so that one refusal does not restart a large transaction. */
+    void setLoading(boolean value) {
+        loading = value;
+    }
+
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
+        insertedRowCount += rows.size();
         List<Lookup.Match> values = table.matchColumns(table.getWritableColumns());
         String sql =
                 "INSERT INTO " + table.getSqlName() + " (" + SqlText.joinEach(values, ", ", Lookup.Match::expression)
@@ -54,22 +65,15 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
-        int[] count = new int[1];
-        SQLException error = dialect.runInSavepoint(() -> count[0] = copyRows(table, rows));
-        return error == null ? count[0] : 0;
-    }
-
-    private int copyRows(BoundTable table, RowBatch rows) throws SQLException {
-        CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
-        ByteWriter text = new ByteWriter();
-        for (int index = 0; index < rows.size(); index++) {
-            format.writeLine(rows.getRow(index), text);
+        if (!loading && rows.size() < MIN_COPY_ROW_COUNT) {
+            return insertRows(table, rows);
         }
-        CopyIn copy = getCopyManager()
-                .copyIn("COPY " + table.getSqlName() + " ("
-                        + SqlText.joinEach(table.getWritableColumns(), ", ", table::getSqlColumn) + ") FROM STDIN");
-        copy.writeToCopy(text.getArray(), 0, text.size());
-        return (int) copy.endCopy();
+        loading = true;
+        insertedRowCount += rows.size();
+        int[] count = new int[1];
+        SQLException error =
+                dialect.runInSavepoint(() -> count[0] = CopyLoader.copyRows(getCopyManager(), table, rows));
+        return error == null ? count[0] : 0;
     }
 
     @Override
@@ -151,22 +155,28 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     private PreparedStatement bindArrays(String sql, List<Lookup.Match> values, RowBatch rows) throws SQLException {
-        @Nullable String[][] arrays = new String[values.size()][rows.size()];
-        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-            Row row = rows.getRow(rowIndex);
-            for (int index = 0; index < arrays.length; index++) {
-                arrays[index][rowIndex] = (String) codec.encodeMatch(values.get(index), row);
-            }
+        if (insertedRowCount >= INSERTED_ROWS_PER_PLAN) {
+            dialect.getSession().executeSql("DISCARD PLANS");
+            insertedRowCount = 0;
         }
         PreparedStatement statement = dialect.getSession().prepareStatement(sql);
-        for (int index = 0; index < arrays.length; index++) {
-            statement.setObject(index + 1, arrays[index]);
+        for (int index = 0; index < values.size(); index++) {
+            BinaryArray array = BinaryArray.tryEncode(values.get(index), rows);
+            statement.setObject(index + 1, array != null ? array : encodeTexts(values.get(index), rows));
         }
         return statement;
     }
 
+    private @Nullable String[] encodeTexts(Lookup.Match match, RowBatch rows) {
+        @Nullable String[] texts = new String[rows.size()];
+        for (int index = 0; index < texts.length; index++) {
+            texts[index] = (String) codec.encodeMatch(match, rows.getRow(index));
+        }
+        return texts;
+    }
+
     private static String formatArrays(List<Lookup.Match> values) {
-        return "unnest(" + SqlText.joinEach(values, ", ", value -> "?::text[]")
+        return "unnest(" + SqlText.joinEach(values, ", ", value -> "?")
                 + ") WITH ORDINALITY _slicerelay_input ("
                 + SqlText.joinRange(values.size(), ", ", index -> SqlText.OWN_PREFIX + index)
                 + ", _slicerelay_position)";

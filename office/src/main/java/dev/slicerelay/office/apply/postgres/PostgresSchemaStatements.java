@@ -64,6 +64,8 @@ final class PostgresSchemaStatements extends SchemaStatements {
                 table,
                 "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
                         + expression);
+        // A prepared statement fails once its result type has changed.
+        session.executeSql("DEALLOCATE ALL");
     }
 
     @Override

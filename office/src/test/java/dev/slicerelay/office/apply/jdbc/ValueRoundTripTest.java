@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Test;
 class ValueRoundTripTest extends OfficeTestBase {
     private static final List<String> WORST_VALUES = List.of(
             "bigint|9223372036854775807|-9223372036854775808|-9223090561878065152|0",
+            "smallint|32767|-32768",
+            "integer|2147483647|-2147483648",
+            "numeric(15,0)|999999999999999|-10000",
+            "numeric(15,5)|9999999999.99999|-0.00001|10000.00000",
             "boolean|t|f",
             "real|NaN|Infinity|-Infinity|-0|0.1|3.4028235e+38|1e-45|7.038531e-26",
             "double precision|NaN|Infinity|-Infinity|-0|0.1|5e-324|1.7976931348623157e+308|9007199254740992",
@@ -48,6 +52,14 @@ class ValueRoundTripTest extends OfficeTestBase {
         for (List<String> target : List.of(rows, clearedRows, rows, List.<String>of())) {
             assertThat(office.reconcileRows(target.toArray(String[]::new))).isEqualTo(rows.size());
             assertThat(office.listExceptions()).isEmpty();
+        }
+    }
+
+    @Test
+    void rewritesValueWhoseFormResemblesASurrogate() {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; amount bigint"));
+        for (String amount : List.of("1", "2", "-9223090561878065152", "3")) {
+            assertThat(office.reconcileRows("item|1|" + amount)).isOne();
         }
     }
 

@@ -1,0 +1,68 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.util.ByteStreamWriter;
+
+/** Inserts rows with COPY into a table that {@link BoundTable#hasExactTypes}: in binary if every column allows that. */
+final class CopyLoader {
+    /** The signature, no flags and no header extension. */
+    private static final byte[] BINARY_HEADER =
+            "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
+
+    private CopyLoader() {}
+
+    static int copyRows(CopyManager manager, BoundTable table, RowBatch rows) throws SQLException {
+        List<Lookup.Match> columns = table.matchColumns(table.getWritableColumns());
+        BinaryType[] types = columns.stream()
+                .map(column -> BinaryType.findType(column.valueColumn().kind(), column.castType()))
+                .filter(Objects::nonNull)
+                .toArray(BinaryType[]::new);
+        boolean binary = types.length == columns.size();
+        ByteBuffer data = binary ? encodeBinary(table, types, rows) : encodeText(table, rows);
+        CopyIn copy = manager.copyIn(
+                "COPY " + table.getSqlName() + " (" + SqlText.joinEach(columns, ", ", Lookup.Match::expression)
+                        + ") FROM STDIN" + (binary ? " (FORMAT binary)" : ""));
+        copy.writeToCopy(ByteStreamWriter.of(data));
+        return (int) copy.endCopy();
+    }
+
+    private static ByteBuffer encodeBinary(BoundTable table, BinaryType[] types, RowBatch rows) {
+        Column[] columns = table.getTable().columns().toArray(Column[]::new);
+        int capacity = BINARY_HEADER.length + (rows.size() + 1) * Short.BYTES;
+        for (int column = 0; column < types.length; column++) {
+            capacity += types[column].computeMaxBytes(rows, column);
+        }
+        ByteBuffer output = ByteBuffer.allocate(capacity).put(BINARY_HEADER);
+        for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.getRow(index);
+            output.putShort((short) types.length);
+            for (int column = 0; column < types.length; column++) {
+                types[column].writeField(columns[column], row, column, output);
+            }
+        }
+        return output.putShort((short) -1).flip();
+    }
+
+    private static ByteBuffer encodeText(BoundTable table, RowBatch rows) {
+        CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
+        ByteWriter text = new ByteWriter();
+        for (int index = 0; index < rows.size(); index++) {
+            format.writeLine(rows.getRow(index), text);
+        }
+        return ByteBuffer.wrap(text.getArray(), 0, text.size());
+    }
+}
