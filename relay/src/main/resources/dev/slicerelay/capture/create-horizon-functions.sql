@@ -107,9 +107,14 @@ BEGIN
     END IF;
 END $$;
 
+-- Adds the sizes of single columns, because the size of a whole row would fetch its values from the TOAST table.
 CREATE FUNCTION slicerelay.count_row_bytes(relation regclass, OUT byte_count bigint) LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('SELECT coalesce(sum(pg_column_size(r.*)), 0) FROM %s r', relation) INTO byte_count;
+    EXECUTE (
+        SELECT format('SELECT coalesce(sum(24 + %s), 0) FROM %s',
+            string_agg(format('coalesce(pg_column_size(%I), 0)', attname), ' + '), relation)
+        FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped
+    ) INTO byte_count;
 END $$;
 
 -- The latest horizon, unless the catalog has changed since.
