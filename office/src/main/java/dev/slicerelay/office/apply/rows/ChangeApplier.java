@@ -249,13 +249,8 @@ public final class ChangeApplier {
                 if (!change.blockage.equals(change.savedBlockage)) {
                     pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
                 }
-            } else if (change.id != 0) {
-                pending.removeChange(change);
-                pending.queueDependents(change);
-            } else if (mayBeMissingParent && !change.isDelete()) {
-                pending.queueDependents(change);
-            }
-        }
+            } else if (change.id != 0 || (mayBeMissingParent && !change.isDelete())) { pending.queueDependents(change); } }
+pending.removeChanges(Change.selectMatching(changes, change -> change.blockage == null && change.id != 0));
     }
 
     private void enterCycle(int cycle) throws SQLException {

@@ -104,7 +104,7 @@ public final class OrphanEvictor {
         if (existing == null) {
             pending.putChange(orphan, PendingChanges.Phase.BLOCKED);
         } else if (existing.isDelete()) {
-            pending.removeChange(existing);
+            pending.removeChanges(List.of(existing));
         }
         schema.getSchema().foreignKeys().stream()
                 .filter(key -> key.parentTable() == orphan.table)

@@ -42,27 +42,28 @@ public final class PendingChanges implements AutoCloseable {
         ACTIVE
     }
 
-    private static final int MAX_BATCH_ROWS = 1024;
+    private static final int MAX_BATCH_ROWS = 4096;
     private static final int MAX_BATCH_BYTES = 1024 * 1024;
     private static final int MAX_IDLE_PAGE_COUNT = 256;
     private static final String PUT_CHANGE = SqlText.loadResource("put-change");
     private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
     private static final String SELECT_CHANGE =
-            "SELECT id, table_index, row_key, image, stored_image, state, reason, blocker, definite FROM change ";
+            "SELECT id, table_index, row_key, image, stored_image, state, reason, coalesce(blocker, ''), definite FROM change ";
     /** A change that waits for no other. Comparing ids makes one member of each cycle of blockers a root. */
     private static final String IS_ROOT =
-            "NOT EXISTS (SELECT 1 FROM change b WHERE b.label_hash = change.blocker_hash AND b.id < change.id)";
+            "NOT EXISTS (SELECT 1 FROM change b WHERE b.label = change.blocker AND b.id < change.id)";
 
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
     private final BitSet tablesWithUpserts = new BitSet();
-    /** The labels, blockers and referenced values of the changes. It is cleared when there are none. */
+    /** The hashes of the changes' labels and referenced values, and the complement for their blockers. It is cleared when there are none. */
     private BloomFilter filter = new BloomFilter();
 
     private final long[] committedCounts = new long[State.values().length];
     private Map<Integer, List<Reference>> referencesByParent = Map.of();
     private @Nullable SqlSession session;
     private boolean inTransaction;
+private int lastId;
 
     public PendingChanges(Schema schema) {
         this.schema = schema;
@@ -89,19 +90,12 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Returns false if the row with {@code label} has no change and blocks none. */
     boolean mayInvolveRow(String label) {
-        return filter.mayContainHash(requireNonNull(hashLabel(label)));
+        long hash = hashLabel(label); return filter.mayContainHash(hash) || filter.mayContainHash(~hash);
     }
 
     /** Returns false if no insert or update has the referenced {@code value}. */
     boolean mayProvideValue(byte[] value) {
         return filter.mayContainHash(Hashing.hashBytes(value));
-    }
-
-    private @Nullable Long addToFilter(@Nullable Long hash) {
-        if (hash != null) {
-            filter.addHash(hash);
-        }
-        return hash;
     }
 
     /** Returns whether the current transaction has read or written any change. */
@@ -115,10 +109,8 @@ public final class PendingChanges implements AutoCloseable {
 
     @Nullable
     Change findChange(int table, byte[] key) throws SQLException {
-        return mayInvolveRow(Labels.formatLabel(schema.getTable(table), key))
-                ? findFirst("WHERE table_index = ? AND row_key = ?", table, key)
-                : null;
-    }
+        String label = Labels.formatLabel(schema.getTable(table), key);
+return mayInvolveRow(label) ? findFirst("WHERE label = ? AND table_index = ? AND row_key = ?", label, table, key) : null;}
 
     /** Returns an insert or update outside the active group whose image has the referenced {@code value}. */
     @Nullable
@@ -140,24 +132,27 @@ public final class PendingChanges implements AutoCloseable {
     public void putChange(Change change, Phase phase) throws SQLException {
         SqlSession sql = getSession();
         if (change.id == 0) {
-            change.id = Math.toIntExact(sql.queryLong("SELECT coalesce(max(id), 0) + 1 FROM change"));
+            lastId = Math.incrementExact(lastId); change.id = lastId;
         } else {
             sql.executeUpdate("DELETE FROM provision WHERE change_id = ?", change.id);
         }
         Blockage blockage = change.getBlockage();
+String label = formatLabel(change);
+filter.addHash(hashLabel(label));
+filter.addHash(~hashLabel(blockage.blocker()));
         sql.executeUpdate(
                 PUT_CHANGE,
                 change.id,
                 change.table,
                 change.key,
-                addToFilter(hashLabel(formatLabel(change))),
+                label,
                 phase == Phase.SAVED ? hashChange(change) : null,
                 change.image,
                 phase.ordinal(),
                 blockage.state().name(),
                 blockage.reason(),
                 blockage.blocker(),
-                addToFilter(hashLabel(blockage.blocker())),
+                
                 blockage.definite());
         tablesWithChanges.set(change.table);
         if (change.isDelete()) {
@@ -167,7 +162,7 @@ public final class PendingChanges implements AutoCloseable {
         for (Reference reference : referencesByParent.getOrDefault(change.table, List.of())) {
             byte[] value = reference.encodeParent(change.getImage());
             if (value != null) {
-                addToFilter(Hashing.hashBytes(value));
+                filter.addHash(Hashing.hashBytes(value));
                 sql.executeUpdate("INSERT OR IGNORE INTO provision VALUES (?, ?)", change.id, value);
             }
         }
@@ -181,20 +176,19 @@ public final class PendingChanges implements AutoCloseable {
                         change.id);
     }
 
-    void removeChange(Change change) throws SQLException {
-        getSession().executeUpdate("DELETE FROM change WHERE id = ?", change.id);
-    }
+    void removeChanges(List<Change> changes) throws SQLException {
+if (!changes.isEmpty()) {
+getSession().executeUpdate("DELETE FROM change WHERE id IN (SELECT value FROM json_each(?))", changes.stream().map(Change::getId).toList().toString());
+}}
 
-    /** Queues the changes that the row of {@code blocker} blocks. */
-    void queueDependents(Change blocker) throws SQLException {
-        getSession()
-                .executeUpdate(
-                        "UPDATE change SET phase = ?1 WHERE blocker_hash = ?2 AND phase <> ?1",
-                        Phase.QUEUED.ordinal(),
-                        hashLabel(formatLabel(blocker)));
-    }
+/** Queues the changes that the row of {@code blocker} blocks. */
+void queueDependents(Change blocker) throws SQLException {
+String label = formatLabel(blocker);
+if (filter.mayContainHash(~hashLabel(label))) {
+getSession().executeUpdate("UPDATE change SET phase = ?1 WHERE blocker = ?2 AND phase <> ?1", Phase.QUEUED.ordinal(), label);
+}}
 
-    /** Queues every change that a queued one blocks, directly or not. */
+/** Queues every change that a queued one blocks, directly or not. */
     void queueAllDependents() throws SQLException {
         getSession().executeUpdate(QUEUE_DEPENDENTS, Phase.QUEUED.ordinal());
     }
@@ -245,7 +239,7 @@ public final class PendingChanges implements AutoCloseable {
     void removeActiveGroup() throws SQLException {
         SqlSession sql = getSession();
         sql.executeUpdate(
-                "UPDATE change SET phase = ?1 WHERE +phase < ?1 AND blocker_hash IN (SELECT label_hash FROM change WHERE phase = ?2)",
+                "UPDATE change SET phase = ?1 WHERE +phase < ?1 AND blocker IN (SELECT label FROM change WHERE phase = ?2)",
                 Phase.QUEUED.ordinal(),
                 Phase.ACTIVE.ordinal());
         sql.executeUpdate("DELETE FROM change WHERE phase = ?", Phase.ACTIVE.ordinal());
@@ -343,6 +337,7 @@ public final class PendingChanges implements AutoCloseable {
         if (!inTransaction) {
             current.executeUpdate("BEGIN");
             inTransaction = true;
+lastId = Math.toIntExact(current.queryLong("SELECT coalesce(max(id), 0) FROM change"));
         }
         return current;
     }
@@ -377,8 +372,7 @@ public final class PendingChanges implements AutoCloseable {
         return batch;
     }
 
-    private static @Nullable Long hashLabel(String label) {
-        return label.isEmpty() ? null : Hashing.hashBytes(label.getBytes(UTF_8));
+    private static long hashLabel(String label) { return  Hashing.hashBytes(label.getBytes(UTF_8));
     }
 
     private static long hashChange(Change change) {

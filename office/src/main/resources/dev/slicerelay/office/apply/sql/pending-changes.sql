@@ -9,22 +9,21 @@ CREATE TABLE change (
     phase INTEGER NOT NULL,
     state TEXT NOT NULL,
     definite INTEGER NOT NULL,
-    label_hash INTEGER NOT NULL,
-    blocker_hash INTEGER,
+    -- Unlike a hash or row_key, a label keeps rows with consecutive keys on the same index page.
+    label TEXT NOT NULL,
+    blocker TEXT,
     -- The hash of this change as the exception table has it, or NULL if it is not there.
     saved_hash INTEGER,
     reason TEXT NOT NULL,
-    blocker TEXT NOT NULL,
     image BLOB,
-    stored_image BLOB,
-    UNIQUE (table_index, row_key)
+    stored_image BLOB
 );
 
 CREATE INDEX change_phase ON change (phase, table_index);
 
-CREATE INDEX change_label ON change (label_hash);
+CREATE INDEX change_label ON change (label);
 
-CREATE INDEX change_blocker ON change (blocker_hash) WHERE blocker_hash IS NOT NULL;
+CREATE INDEX change_blocker ON change (blocker) WHERE blocker IS NOT NULL;
 
 -- The referenced values in the image of each pending insert or update.
 CREATE TABLE provision (change_id INTEGER, value BLOB, PRIMARY KEY (change_id, value)) WITHOUT ROWID;
