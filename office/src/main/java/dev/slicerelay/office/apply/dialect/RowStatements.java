@@ -5,10 +5,12 @@ import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.protocol.Operation;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
 public interface RowStatements {
@@ -31,6 +33,18 @@ public interface RowStatements {
     int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
 
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
+
+    /**
+     * Reports the message and index of rows that a write would refuse, as far as that is cheaper than one attempt for each
+     * row. It changes nothing, and need not find every refusal. {@code columns} are those of an update.
+     */
+    default void probeRefusals(
+            BoundTable table,
+            Operation operation,
+            List<Integer> columns,
+            RowBatch rows,
+            ObjIntConsumer<String> consumer)
+            throws SQLException {}
 
     void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
 

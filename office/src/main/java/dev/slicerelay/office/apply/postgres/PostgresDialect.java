@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -33,6 +35,7 @@ final class PostgresDialect implements Dialect {
 
     private final SqlSession session;
     private final PostgresRowStatements rowStatements;
+    private boolean committedSincePoll;
 
     PostgresDialect(SqlSession session, Surrogates surrogates) {
         this.session = session;
@@ -84,9 +87,14 @@ final class PostgresDialect implements Dialect {
         return true;
     }
 
+    /** The driver's poll blocks for a millisecond. That is needless after a commit, whose reply carries the notifications. */
     @Override
     public boolean pollExternalWrites() throws SQLException {
-        return session.getConnection().unwrap(PGConnection.class).getNotifications().length > 0;
+        BaseConnection connection = session.getConnection().unwrap(BaseConnection.class);
+        PGNotification[] notifications =
+                committedSincePoll ? connection.getQueryExecutor().getNotifications() : connection.getNotifications();
+        committedSincePoll = false;
+        return notifications.length > 0;
     }
 
     @Override
@@ -172,6 +180,7 @@ final class PostgresDialect implements Dialect {
     public void commitTransaction() throws SQLException {
         rowStatements.setLoading(false);
         session.getConnection().commit();
+        committedSincePoll = true;
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.postgres;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
@@ -11,13 +10,15 @@ import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -30,6 +31,8 @@ final class PostgresRowStatements implements RowStatements {
 
     /** A plan that was made for an almost empty table may read all of it for each input row. */
     private static final int INSERTED_ROWS_PER_PLAN = 5_000;
+
+    private static final String PROBE_REFUSALS = SqlText.loadResource("postgres/probe-refusals");
 
     private final Dialect dialect;
     private final ValueCodec codec;
@@ -54,13 +57,7 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
         insertedRowCount += rows.size();
-        List<Lookup.Match> values = table.matchColumns(table.getWritableColumns());
-        String sql =
-                "INSERT INTO " + table.getSqlName() + " (" + SqlText.joinEach(values, ", ", Lookup.Match::expression)
-                        + ") OVERRIDING SYSTEM VALUE SELECT "
-                        + SqlText.joinRange(values.size(), ", ", index -> formatValue(values, index))
-                        + " FROM " + formatArrays(values);
-        return executeUpdate(sql, values, rows);
+        return executeUpdate(ArrayStatement.createInsert(table), rows);
     }
 
     @Override
@@ -78,20 +75,43 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
-        values.addAll(table.matchColumns(table.getTable().keyColumns()));
-        String sql = "UPDATE " + table.getSqlName() + " SET " + formatEqualities(values, 0, columns.size(), ", ")
-                + " FROM " + formatArrays(values) + " WHERE "
-                + formatEqualities(values, columns.size(), values.size(), " AND ");
-        return executeUpdate(sql, values, rows);
+        return executeUpdate(ArrayStatement.createUpdate(table, columns), rows);
     }
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        List<Lookup.Match> values = table.getRowLookup().matches();
-        String sql = "DELETE FROM " + table.getSqlName() + " USING " + formatArrays(values) + " WHERE "
-                + formatEqualities(values, 0, values.size(), " AND ");
-        return executeUpdate(sql, values, keys);
+        return executeUpdate(ArrayStatement.createDelete(table), keys);
+    }
+
+    /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
+    @Override
+    public void probeRefusals(
+            BoundTable table,
+            Operation operation,
+            List<Integer> columns,
+            RowBatch rows,
+            ObjIntConsumer<String> consumer)
+            throws SQLException {
+        ArrayStatement write = switch (operation) {
+            case INSERT -> ArrayStatement.createInsert(table);
+            case UPDATE -> ArrayStatement.createUpdate(table, columns);
+            case DELETE -> ArrayStatement.createDelete(table);
+        };
+        SqlSession session = dialect.getSession();
+        String body = PROBE_REFUSALS.replace("%s", write.formatForRecord("_slicerelay_row"));
+        // After any other error, the caller finds the refused row by its own attempts.
+        dialect.runInSavepoint(() -> {
+            executeUpdate(
+                    new ArrayStatement("DECLARE _slicerelay_rows CURSOR FOR SELECT * FROM ", write.values(), ""), rows);
+            session.executeSql(
+                    "DO '" + session.getConnection().unwrap(PGConnection.class).escapeLiteral(body) + "'");
+            session.scanRows("FETCH ALL FROM _slicerelay_refusals", result -> {
+                if (result.getString(1) != null) {
+                    consumer.accept(result.getString(1), result.getRow() - 1);
+                }
+            });
+            session.executeUpdate("ROLLBACK TO _slicerelay");
+        });
     }
 
     @Override
@@ -99,12 +119,8 @@ final class PostgresRowStatements implements RowStatements {
         if (rows.size() == 0) {
             return;
         }
-        List<Lookup.Match> values = lookup.matches();
-        String sql = "SELECT found.*, _slicerelay_position FROM " + formatArrays(values) + ", LATERAL (SELECT "
-                + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
-                + formatEqualities(values, 0, values.size(), " AND ")
-                + " LIMIT 1" + (lookup.locking() ? " FOR UPDATE" : "") + ") found";
-        try (ResultSet result = bindArrays(sql, values, rows).executeQuery()) {
+        try (ResultSet result =
+                bindArrays(ArrayStatement.createQuery(lookup), rows).executeQuery()) {
             while (result.next()) {
                 consumer.accept(result.getInt("_slicerelay_position") - 1, result);
             }
@@ -144,8 +160,8 @@ final class PostgresRowStatements implements RowStatements {
         return dialect.getSession().getConnection().unwrap(PGConnection.class).getCopyAPI();
     }
 
-    private int executeUpdate(String sql, List<Lookup.Match> values, RowBatch rows) throws SQLException {
-        PreparedStatement statement = bindArrays(sql, values, rows);
+    private int executeUpdate(ArrayStatement definition, RowBatch rows) throws SQLException {
+        PreparedStatement statement = bindArrays(definition, rows);
         try {
             return statement.executeUpdate();
         } finally {
@@ -154,12 +170,13 @@ final class PostgresRowStatements implements RowStatements {
         }
     }
 
-    private PreparedStatement bindArrays(String sql, List<Lookup.Match> values, RowBatch rows) throws SQLException {
+    private PreparedStatement bindArrays(ArrayStatement definition, RowBatch rows) throws SQLException {
         if (insertedRowCount >= INSERTED_ROWS_PER_PLAN) {
             dialect.getSession().executeSql("DISCARD PLANS");
             insertedRowCount = 0;
         }
-        PreparedStatement statement = dialect.getSession().prepareStatement(sql);
+        PreparedStatement statement = dialect.getSession().prepareStatement(definition.formatSql());
+        List<Lookup.Match> values = definition.values();
         for (int index = 0; index < values.size(); index++) {
             BinaryArray array = BinaryArray.tryEncode(values.get(index), rows);
             statement.setObject(index + 1, array != null ? array : encodeTexts(values.get(index), rows));
@@ -173,28 +190,5 @@ final class PostgresRowStatements implements RowStatements {
             texts[index] = (String) codec.encodeMatch(match, rows.getRow(index));
         }
         return texts;
-    }
-
-    private static String formatArrays(List<Lookup.Match> values) {
-        return "unnest(" + SqlText.joinEach(values, ", ", value -> "?")
-                + ") WITH ORDINALITY _slicerelay_input ("
-                + SqlText.joinRange(values.size(), ", ", index -> SqlText.OWN_PREFIX + index)
-                + ", _slicerelay_position)";
-    }
-
-    private static String formatEqualities(List<Lookup.Match> values, int start, int end, String delimiter) {
-        return SqlText.joinRange(
-                end - start,
-                delimiter,
-                index -> values.get(start + index).expression() + " = " + formatValue(values, start + index));
-    }
-
-    /** An integer that is too large for a column must compare as unequal to it, not fail in the cast. */
-    private static String formatValue(List<Lookup.Match> values, int index) {
-        String type = values.get(index).castType();
-        if (type.equals("smallint") || type.equals("integer") || type.equals("bigint")) {
-            type = values.get(index).valueColumn().kind() == ValueKind.INTEGER ? "bigint" : "numeric";
-        }
-        return SqlText.OWN_PREFIX + index + "::" + type;
     }
 }

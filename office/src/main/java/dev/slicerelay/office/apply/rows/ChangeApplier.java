@@ -249,8 +249,11 @@ public final class ChangeApplier {
                 if (!change.blockage.equals(change.savedBlockage)) {
                     pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
                 }
-            } else if (change.id != 0 || (mayBeMissingParent && !change.isDelete())) { pending.queueDependents(change); } }
-pending.removeChanges(Change.selectMatching(changes, change -> change.blockage == null && change.id != 0));
+            } else if (change.id != 0 || (mayBeMissingParent && !change.isDelete())) {
+                pending.queueDependents(change);
+            }
+        }
+        pending.removeChanges(Change.selectMatching(changes, change -> change.blockage == null && change.id != 0));
     }
 
     private void enterCycle(int cycle) throws SQLException {

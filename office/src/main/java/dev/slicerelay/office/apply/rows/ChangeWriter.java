@@ -29,11 +29,21 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeWriter {
 
     private static final int MAX_STORED_BYTES = 256 * 1024;
+    private static final int MAX_PROBED_ROW_COUNT = 256;
 
     private final Dialect dialect;
     private final RowStatements statements;
     private final SqlAction checkAfterWrite;
     private long rowCountDelta;
+
+    /** The changes of one statement. Only an update has {@code columns}. */
+    private record Write(Operation operation, List<Integer> columns, List<Change> changes) {
+        RowBatch createBatch(BoundTable table) {
+            return operation == Operation.DELETE
+                    ? table.createKeyBatch(changes, change -> change.key)
+                    : table.createBatch(changes, Change::getImage);
+        }
+    }
 
     ChangeWriter(Dialect dialect, SqlAction checkAfterWrite) {
         this.dialect = dialect;
@@ -74,9 +84,7 @@ public final class ChangeWriter {
                 yield columns.isEmpty() ? 0 : statements.updateRows(table, columns, rows);
             }
         };
-        if (chunk.operation() != Operation.UPDATE) {
-            rowCountDelta += chunk.operation() == Operation.INSERT ? count : -count;
-        }
+        countRows(chunk.operation(), count);
         return count == rows.size();
     }
 
@@ -144,10 +152,35 @@ public final class ChangeWriter {
                 change.blockage = Blockage.forRefusal(stub.formatReason(), true);
             }
         }
-        isolateRefusals(
-                Change.selectMatching(changes, Change::needsWrite),
-                batch -> writeBatch(table, batch),
-                this::markRefused);
+        writeParts(table, Change.selectMatching(changes, Change::needsWrite));
+    }
+
+    /** Narrows a failure down to small parts, in which a probe finds most refusals without an attempt for each row. */
+    private void writeParts(BoundTable table, List<Change> changes) throws SQLException {
+        SQLException error = changes.isEmpty() ? null : tryAction(() -> writeBatch(table, changes));
+        if (error == null) {
+            return;
+        }
+        if (changes.size() == 1) {
+            markRefused(changes.getFirst(), error);
+        } else if (changes.size() > MAX_PROBED_ROW_COUNT) {
+            for (int start = 0; start < changes.size(); start += MAX_PROBED_ROW_COUNT) {
+                writeParts(table, changes.subList(start, Math.min(start + MAX_PROBED_ROW_COUNT, changes.size())));
+            }
+        } else {
+            for (Write write : groupWrites(table, changes)) {
+                statements.probeRefusals(
+                        table,
+                        write.operation(),
+                        write.columns(),
+                        write.createBatch(table),
+                        (message, index) -> write.changes().get(index).blockage = Blockage.forRefusal(message, true));
+            }
+            isolateRefusals(
+                    Change.selectMatching(changes, Change::needsWrite),
+                    batch -> writeBatch(table, batch),
+                    this::markRefused);
+        }
     }
 
     private void markRefused(Change change, SQLException error) {
@@ -172,7 +205,7 @@ public final class ChangeWriter {
         }
     }
 
-    private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
+    private static List<Write> groupWrites(BoundTable table, List<Change> changes) {
         List<Change> deletes = new ArrayList<>();
         List<Change> inserts = new ArrayList<>();
         Map<BitSet, List<Change>> updates = new LinkedHashMap<>();
@@ -186,33 +219,41 @@ public final class ChangeWriter {
                         .add(change);
             }
         }
-        if (!deletes.isEmpty()) {
-            requireAllAffected(
-                    statements.deleteRows(table, table.createKeyBatch(deletes, change -> change.key)), deletes);
-        }
-        if (!inserts.isEmpty()) {
-            requireAllAffected(statements.insertRows(table, table.createBatch(inserts, Change::getImage)), inserts);
-        }
-        for (Map.Entry<BitSet, List<Change>> group : updates.entrySet()) {
-            List<Integer> columns = table.getWritableColumns().stream()
-                    .filter(group.getKey()::get)
-                    .toList();
+        List<Write> writes = new ArrayList<>(List.of(
+                new Write(Operation.DELETE, List.of(), deletes), new Write(Operation.INSERT, List.of(), inserts)));
+        writes.removeIf(write -> write.changes().isEmpty());
+        updates.forEach((changed, group) -> {
+            List<Integer> columns =
+                    table.getWritableColumns().stream().filter(changed::get).toList();
             if (!columns.isEmpty()) {
-                requireAllAffected(
-                        statements.updateRows(table, columns, table.createBatch(group.getValue(), Change::getImage)),
-                        group.getValue());
+                writes.add(new Write(Operation.UPDATE, columns, group));
             }
+        });
+        return writes;
+    }
+
+    private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
+        for (Write write : groupWrites(table, changes)) {
+            RowBatch rows = write.createBatch(table);
+            int count = switch (write.operation()) {
+                case INSERT -> statements.insertRows(table, rows);
+                case UPDATE -> statements.updateRows(table, write.columns(), rows);
+                case DELETE -> statements.deleteRows(table, rows);
+            };
+            if (count < rows.size()) {
+                throw new RejectedWriteException("a local trigger or rule ignored the change");
+            }
+            countRows(write.operation(), rows.size());
         }
-        rowCountDelta += inserts.size() - deletes.size();
         if (!table.hasExactTypes()) {
             requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
         }
         checkAfterWrite.run();
     }
 
-    private static void requireAllAffected(int affectedCount, List<Change> changes) throws SQLException {
-        if (affectedCount < changes.size()) {
-            throw new RejectedWriteException("a local trigger or rule ignored the change");
+    private void countRows(Operation operation, int count) {
+        if (operation != Operation.UPDATE) {
+            rowCountDelta += operation == Operation.INSERT ? count : -count;
         }
     }
 

@@ -63,7 +63,7 @@ public final class PendingChanges implements AutoCloseable {
     private Map<Integer, List<Reference>> referencesByParent = Map.of();
     private @Nullable SqlSession session;
     private boolean inTransaction;
-private int lastId;
+    private int lastId;
 
     public PendingChanges(Schema schema) {
         this.schema = schema;
@@ -90,7 +90,8 @@ private int lastId;
 
     /** Returns false if the row with {@code label} has no change and blocks none. */
     boolean mayInvolveRow(String label) {
-        long hash = hashLabel(label); return filter.mayContainHash(hash) || filter.mayContainHash(~hash);
+        long hash = hashLabel(label);
+        return filter.mayContainHash(hash) || filter.mayContainHash(~hash);
     }
 
     /** Returns false if no insert or update has the referenced {@code value}. */
@@ -110,7 +111,10 @@ private int lastId;
     @Nullable
     Change findChange(int table, byte[] key) throws SQLException {
         String label = Labels.formatLabel(schema.getTable(table), key);
-return mayInvolveRow(label) ? findFirst("WHERE label = ? AND table_index = ? AND row_key = ?", label, table, key) : null;}
+        return mayInvolveRow(label)
+                ? findFirst("WHERE label = ? AND table_index = ? AND row_key = ?", label, table, key)
+                : null;
+    }
 
     /** Returns an insert or update outside the active group whose image has the referenced {@code value}. */
     @Nullable
@@ -132,14 +136,15 @@ return mayInvolveRow(label) ? findFirst("WHERE label = ? AND table_index = ? AND
     public void putChange(Change change, Phase phase) throws SQLException {
         SqlSession sql = getSession();
         if (change.id == 0) {
-            lastId = Math.incrementExact(lastId); change.id = lastId;
+            lastId = Math.incrementExact(lastId);
+            change.id = lastId;
         } else {
             sql.executeUpdate("DELETE FROM provision WHERE change_id = ?", change.id);
         }
         Blockage blockage = change.getBlockage();
-String label = formatLabel(change);
-filter.addHash(hashLabel(label));
-filter.addHash(~hashLabel(blockage.blocker()));
+        String label = formatLabel(change);
+        filter.addHash(hashLabel(label));
+        filter.addHash(~hashLabel(blockage.blocker()));
         sql.executeUpdate(
                 PUT_CHANGE,
                 change.id,
@@ -152,7 +157,6 @@ filter.addHash(~hashLabel(blockage.blocker()));
                 blockage.state().name(),
                 blockage.reason(),
                 blockage.blocker(),
-                
                 blockage.definite());
         tablesWithChanges.set(change.table);
         if (change.isDelete()) {
@@ -177,18 +181,27 @@ filter.addHash(~hashLabel(blockage.blocker()));
     }
 
     void removeChanges(List<Change> changes) throws SQLException {
-if (!changes.isEmpty()) {
-getSession().executeUpdate("DELETE FROM change WHERE id IN (SELECT value FROM json_each(?))", changes.stream().map(Change::getId).toList().toString());
-}}
+        if (!changes.isEmpty()) {
+            getSession()
+                    .executeUpdate(
+                            "DELETE FROM change WHERE id IN (SELECT value FROM json_each(?))",
+                            changes.stream().map(Change::getId).toList().toString());
+        }
+    }
 
-/** Queues the changes that the row of {@code blocker} blocks. */
-void queueDependents(Change blocker) throws SQLException {
-String label = formatLabel(blocker);
-if (filter.mayContainHash(~hashLabel(label))) {
-getSession().executeUpdate("UPDATE change SET phase = ?1 WHERE blocker = ?2 AND phase <> ?1", Phase.QUEUED.ordinal(), label);
-}}
+    /** Queues the changes that the row of {@code blocker} blocks. */
+    void queueDependents(Change blocker) throws SQLException {
+        String label = formatLabel(blocker);
+        if (filter.mayContainHash(~hashLabel(label))) {
+            getSession()
+                    .executeUpdate(
+                            "UPDATE change SET phase = ?1 WHERE blocker = ?2 AND phase <> ?1",
+                            Phase.QUEUED.ordinal(),
+                            label);
+        }
+    }
 
-/** Queues every change that a queued one blocks, directly or not. */
+    /** Queues every change that a queued one blocks, directly or not. */
     void queueAllDependents() throws SQLException {
         getSession().executeUpdate(QUEUE_DEPENDENTS, Phase.QUEUED.ordinal());
     }
@@ -289,7 +302,7 @@ getSession().executeUpdate("UPDATE change SET phase = ?1 WHERE blocker = ?2 AND 
         }
         SqlSession sql = getSession();
         for (int table : listTables()) {
-            if (!sql.hasRows("SELECT 1 FROM change WHERE table_index = ?", table)) {
+            if (!sql.hasRows("SELECT 1 FROM change WHERE phase = ? AND table_index = ?", Phase.SAVED.ordinal(), table)) {
                 tablesWithChanges.clear(table);
                 tablesWithUpserts.clear(table);
             }
@@ -337,7 +350,7 @@ getSession().executeUpdate("UPDATE change SET phase = ?1 WHERE blocker = ?2 AND 
         if (!inTransaction) {
             current.executeUpdate("BEGIN");
             inTransaction = true;
-lastId = Math.toIntExact(current.queryLong("SELECT coalesce(max(id), 0) FROM change"));
+            lastId = Math.toIntExact(current.queryLong("SELECT coalesce(max(id), 0) FROM change"));
         }
         return current;
     }
@@ -372,7 +385,8 @@ lastId = Math.toIntExact(current.queryLong("SELECT coalesce(max(id), 0) FROM cha
         return batch;
     }
 
-    private static long hashLabel(String label) { return  Hashing.hashBytes(label.getBytes(UTF_8));
+    private static long hashLabel(String label) {
+        return Hashing.hashBytes(label.getBytes(UTF_8));
     }
 
     private static long hashChange(Change change) {

@@ -123,6 +123,30 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void findsManyRefusalsWithoutAStatementForEach() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("it'em: id bigint; found bigint"));
+        office.deliverChanges();
+        office.executeSql(
+                "CREATE SEQUENCE attempt",
+                "CREATE FUNCTION count_attempt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('attempt') WHERE current_query() NOT LIKE 'DO%'; RETURN NULL; END $$",
+                "CREATE TRIGGER count_attempt BEFORE INSERT OR UPDATE ON \"it'em\" EXECUTE FUNCTION count_attempt()",
+                "ALTER TABLE \"it'em\" ADD CONSTRAINT even CHECK (found % 2 = 0)");
+
+        office.deliverChanges(IntStream.range(0, 200)
+                .mapToObj(id -> "+it'em|" + id + "|" + id)
+                .toList());
+        office.deliverChanges(IntStream.range(0, 200)
+                .mapToObj(id -> "~it'em|" + id + "|" + (id + 1))
+                .toList());
+
+        assertThat(office.readEntries()).hasSize(100).allSatisfy(entry -> {
+            assertThat(Integer.parseInt(entry.key().getFirst())).isEven();
+            assertThat(entry.reason()).endsWith("violates check constraint \"even\"");
+        });
+        assertThat(office.queryRows("SELECT last_value < 20 FROM attempt")).containsExactly("t");
+    }
+
+    @Test
     void reconnectsAfterLostConnection() throws SQLException {
         office.deliverChanges("+product|1|a|Apple|null");
         office.executeSql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"

@@ -155,15 +155,15 @@ class RefusalTest extends OfficeTestBase {
     void retriesManyRefusalsInSteps() throws SQLException {
         office.deliverChanges("+product|1|a|Apple|null");
         office.addRefusal("price", "INSERT", "new.id % 2 = 0");
-        office.deliverChanges(IntStream.range(0, 3000)
+        office.deliverChanges(IntStream.range(0, 9000)
                 .mapToObj(id -> "+price|" + id + "|1|1.25")
                 .toList());
-        assertThat(office.listExceptions()).hasSize(1500);
+        assertThat(office.listExceptions()).hasSize(4500);
         office.dropRefusal("price", "INSERT");
 
         assertThat(office.getDatabase().retryExceptions()).isTrue();
-        assertThat(office.getDatabase().getReport().parkedCount()).isBetween(1L, 1499L);
+        assertThat(office.getDatabase().getReport().parkedCount()).isBetween(1L, 4499L);
         office.retryExceptions();
-        assertThat(office.queryRows("SELECT count(*) FROM price")).containsExactly("3000");
+        assertThat(office.queryRows("SELECT count(*) FROM price")).containsExactly("9000");
     }
 }

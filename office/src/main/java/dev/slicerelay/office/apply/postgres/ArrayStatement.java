@@ -1,0 +1,79 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A statement whose input relation, between {@code prefix} and {@code suffix}, has one column for each of {@code values}. */
+record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
+    static ArrayStatement createInsert(BoundTable table) {
+        List<Lookup.Match> values = table.matchColumns(table.getWritableColumns());
+        return new ArrayStatement(
+                "INSERT INTO " + table.getSqlName() + " (" + SqlText.joinEach(values, ", ", Lookup.Match::expression)
+                        + ") OVERRIDING SYSTEM VALUE SELECT "
+                        + SqlText.joinRange(values.size(), ", ", index -> formatValue(values, index)) + " FROM ",
+                values,
+                "");
+    }
+
+    static ArrayStatement createUpdate(BoundTable table, List<Integer> columns) {
+        List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
+        values.addAll(table.matchColumns(table.getTable().keyColumns()));
+        return new ArrayStatement(
+                "UPDATE " + table.getSqlName() + " SET " + formatEqualities(values, 0, columns.size(), ", ") + " FROM ",
+                values,
+                " WHERE " + formatEqualities(values, columns.size(), values.size(), " AND "));
+    }
+
+    static ArrayStatement createDelete(BoundTable table) {
+        List<Lookup.Match> values = table.getRowLookup().matches();
+        return new ArrayStatement(
+                "DELETE FROM " + table.getSqlName() + " USING ",
+                values,
+                " WHERE " + formatEqualities(values, 0, values.size(), " AND "));
+    }
+
+    static ArrayStatement createQuery(Lookup lookup) {
+        List<Lookup.Match> values = lookup.matches();
+        return new ArrayStatement(
+                "SELECT found.*, _slicerelay_position FROM ",
+                values,
+                ", LATERAL (SELECT " + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
+                        + formatEqualities(values, 0, values.size(), " AND ") + " LIMIT 1"
+                        + (lookup.locking() ? " FOR UPDATE" : "") + ") found");
+    }
+
+    /** Returns the statement with one array parameter for each value. */
+    String formatSql() {
+        return prefix + formatArrays(values) + suffix;
+    }
+
+    /** Returns the statement for the one input row in a PL/pgSQL record. */
+String formatForRecord(String variable) { return prefix + "(SELECT " + SqlText.joinRange(values.size(), ", ", index -> variable + "." + SqlText.OWN_PREFIX + index) + ") _slicerelay_input" + suffix; }
+
+    private static String formatArrays(List<Lookup.Match> values) {
+        return "unnest(" + SqlText.joinEach(values, ", ", value -> "?")
+                + ") WITH ORDINALITY _slicerelay_input ("
+                + SqlText.joinRange(values.size(), ", ", index -> SqlText.OWN_PREFIX + index)
+                + ", _slicerelay_position)";
+    }
+
+    private static String formatEqualities(List<Lookup.Match> values, int start, int end, String delimiter) {
+        return SqlText.joinRange(
+                end - start,
+                delimiter,
+                index -> values.get(start + index).expression() + " = " + formatValue(values, start + index));
+    }
+
+    /** An integer that is too large for a column must compare as unequal to it, not fail in the cast. */
+    private static String formatValue(List<Lookup.Match> values, int index) {
+        String type = values.get(index).castType();
+        if (type.equals("smallint") || type.equals("integer") || type.equals("bigint")) {
+            type = values.get(index).valueColumn().kind() == ValueKind.INTEGER ? "bigint" : "numeric";
+        }
+        return SqlText.OWN_PREFIX + index + "::" + type;
+    }
+}
