@@ -139,6 +139,9 @@ public final class CopyText {
             addValue(column, line, start, end);
         } else if (end - start == 2 && line[start + 1] == 'N') {
             writer.addNull();
+        } else if (columns[column].kind() == ValueKind.BYTES && line[start] == '\\') {
+            // The only escape in a bytea is that of its first character.
+            addValue(column, line, start + 1, end);
         } else {
             unescapeField(line, start, end);
             addValue(column, unescaped.getArray(), 0, unescaped.size());

@@ -21,6 +21,10 @@ public final class PostgresText {
 
     private static final String PADDED_TYPE_PREFIX = "character(";
 
+    private static final int[] HEX_VALUES = IntStream.range(0, 256)
+            .map(digit -> HexFormat.isHexDigit(digit) ? HexFormat.fromHexDigit(digit) : -1)
+            .toArray();
+
     private PostgresText() {}
 
     /** Parses a value of a kind that {@link ValueKind#isLong}, or throws {@link MalformedDataException}. */
@@ -52,7 +56,7 @@ public final class PostgresText {
         if (column.kind().isLong()) {
             output.addLong(parseLong(column, text, offset, length));
         } else if (column.kind() == ValueKind.BYTES) {
-            byte[] bytes = parseBytea(column, new String(text, offset, length, ISO_8859_1));
+            byte[] bytes = parseBytea(column, text, offset, length);
             output.addBytes(bytes, 0, bytes.length);
         } else if (column.kind() == ValueKind.PADDED_TEXT && column.sqlType().equals(UNPADDED_TYPE)) {
             output.addBytes(text, offset, getUnpaddedLength(text, offset, length));
@@ -143,15 +147,22 @@ public final class PostgresText {
         };
     }
 
-    private static byte[] parseBytea(Column column, String text) {
-        try {
-            if (!text.startsWith("\\x")) {
-                throw new IllegalArgumentException("expected the prefix \\x");
-            }
-            return HexFormat.of().parseHex(text, 2, text.length());
-        } catch (IllegalArgumentException e) {
-            throw createParseError(column, text, e);
+    /** Without the optimizing compiler, which offices do not run, {@link HexFormat#parseHex} is several times slower. */
+    private static byte[] parseBytea(Column column, byte[] text, int offset, int length) {
+        byte[] bytes = new byte[Math.max(0, length / 2 - 1)];
+        int invalid = length >= 2 && length % 2 == 0 && text[offset] == '\\' && text[offset + 1] == 'x' ? 0 : -1;
+        for (int index = 0, digit = offset + 2; index < bytes.length; index++, digit += 2) {
+            int value = (HEX_VALUES[text[digit] & 0xFF] << 4) | HEX_VALUES[text[digit + 1] & 0xFF];
+            invalid |= value;
+            bytes[index] = (byte) value;
         }
+        if (invalid < 0) {
+            throw createParseError(
+                    column,
+                    new String(text, offset, length, UTF_8),
+                    new IllegalArgumentException("expected \\x and pairs of hexadecimal digits"));
+        }
+        return bytes;
     }
 
     private static MalformedDataException createParseError(Column column, String text, RuntimeException cause) {

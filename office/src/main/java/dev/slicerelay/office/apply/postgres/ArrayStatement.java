@@ -52,7 +52,11 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
     }
 
     /** Returns the statement for the one input row in a PL/pgSQL record. */
-String formatForRecord(String variable) { return prefix + "(SELECT " + SqlText.joinRange(values.size(), ", ", index -> variable + "." + SqlText.OWN_PREFIX + index) + ") _slicerelay_input" + suffix; }
+    String formatForRecord(String variable) {
+        return prefix + "(SELECT "
+                + SqlText.joinRange(values.size(), ", ", index -> variable + "." + SqlText.OWN_PREFIX + index)
+                + ") _slicerelay_input" + suffix;
+    }
 
     private static String formatArrays(List<Lookup.Match> values) {
         return "unnest(" + SqlText.joinEach(values, ", ", value -> "?")

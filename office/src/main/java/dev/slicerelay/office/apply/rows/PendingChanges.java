@@ -302,7 +302,8 @@ public final class PendingChanges implements AutoCloseable {
         }
         SqlSession sql = getSession();
         for (int table : listTables()) {
-            if (!sql.hasRows("SELECT 1 FROM change WHERE phase = ? AND table_index = ?", Phase.SAVED.ordinal(), table)) {
+            if (!sql.hasRows(
+                    "SELECT 1 FROM change WHERE phase = ? AND table_index = ?", Phase.SAVED.ordinal(), table)) {
                 tablesWithChanges.clear(table);
                 tablesWithUpserts.clear(table);
             }
