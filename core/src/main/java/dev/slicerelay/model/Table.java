@@ -30,6 +30,11 @@ public record Table(
         return namespace.equals("public") ? name : namespace + "." + name;
     }
 
+    /** Returns whether {@code other} has the same column ids and types, so that a row has the same image in both. */
+    public boolean hasSameLayout(Table other) {
+        return Column.getLayout(columns).equals(Column.getLayout(other.columns));
+    }
+
     public List<Column> getColumns(List<Integer> columnIndexes) {
         return columnIndexes.stream().map(columns::get).toList();
     }

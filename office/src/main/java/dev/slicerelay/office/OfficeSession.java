@@ -57,6 +57,9 @@ public final class OfficeSession implements AutoCloseable {
 
     private boolean auditInterrupted;
 
+    /** True from an inspection under a new schema, which omits the exceptions, until the commit. A retry would outdate it. */
+    private boolean inspectedForMigration;
+
     /** The last inspection since the last commit, or 0. Hello names it, so that its reconciliation can continue. */
     private long lastInspectionId;
 
@@ -249,6 +252,7 @@ public final class OfficeSession implements AutoCloseable {
         error = "";
         failureCount = 0;
         mayAwaitRepair = inspector != null;
+        inspectedForMigration = false;
         lastInspectionId = 0;
         listener.onApplied(delivery);
         refreshReport();
@@ -266,8 +270,12 @@ public final class OfficeSession implements AutoCloseable {
             lastInspectionId = request.inspectionId();
             mayAwaitRepair = true;
             // A comparison that continues from an earlier connection misses the edits made since it began.
-            auditInterrupted = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);
+            boolean isContinued = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);
             Welcomed connection = requireWelcomed();
+            boolean isPartial = request.query().scopes().size()
+                    < connection.schema().tables().size();
+            auditInterrupted = isContinued || (auditInterrupted && isPartial);
+            inspectedForMigration = !connection.schema().equals(database.getSchema());
             inspector = new Inspector(
                     request.inspectionId(),
                     connection.schema(),
@@ -294,7 +302,7 @@ public final class OfficeSession implements AutoCloseable {
         }
         // A step that throws ends the pass.
         retrying = false;
-        retrying = database.retryExceptions();
+        retrying = !inspectedForMigration && database.retryExceptions();
         sendStatusIfChanged();
     }
 

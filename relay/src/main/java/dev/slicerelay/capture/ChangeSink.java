@@ -18,6 +18,12 @@ public interface ChangeSink {
     /** Adds rows with distinct keys during a rebuild. Unlike the other methods, several threads call it at once. */
     void loadRows(int table, List<byte[]> images);
 
+    /**
+     * Starts a batch under another definition with {@link Definition#hasSameGraph the same graph}. The batch replaces each
+     * table whose layout differs.
+     */
+    void changeDefinition(Definition definition);
+
     /** Inserts or replaces a row. An image equal to the stored one has no effect. */
     void upsertRow(int table, byte[] image);
 
@@ -30,7 +36,7 @@ public interface ChangeSink {
     void commitBatch(Position position);
 
     /** Announces, between batches, a definition with the current id and other unique keys or indexes. */
-    default void updateDefinition(Definition definition) {}
+    void updateIndexes(Definition definition);
 
     /**
      * States that the last committed batch includes every transaction that committed before {@code asOfNanos}, a

@@ -4,6 +4,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The horizon that a sink has reached under one definition, and the ways to advance it. Owned by the capture thread. */
+/** The horizon that a sink has reached under one key graph, and the ways to advance it. Owned by the capture thread. */
 final class FeedCursor {
     /** Short, so that the feed reports what it waits for and notices when it is closed. */
     static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
@@ -68,7 +69,7 @@ final class FeedCursor {
                         connection, horizon.get().catalogStateId())
                 .filter(state -> state.definitionId() == definitionId)
                 .map(state -> new FeedCursor(context, definition, horizon.get(), state));
-        cursor.ifPresent(_ -> context.sink().updateDefinition(definition));
+        cursor.ifPresent(_ -> context.sink().updateIndexes(definition));
         return cursor;
     }
 
@@ -103,7 +104,7 @@ final class FeedCursor {
         return horizon.getNumber();
     }
 
-    /** Returns true after a gap in the journal, a change of the definition, or a failure in the middle of a batch. */
+    /** Returns true after a gap in the journal, a change of the key graph, or a failure in the middle of a batch. */
     boolean needsRebuild() {
         return needsRebuild;
     }
@@ -136,32 +137,36 @@ final class FeedCursor {
             // A change record cannot be corrected, whereas a copy succeeds once its row has been.
             needsRebuild |= Source.isDataError(e);
             throw e;
+        } catch (UncheckedIOException e) {
+            // A rebuild frees the store's disk space, and needs no temporary file.
+            needsRebuild = true;
+            throw e;
         }
     }
 
-    /** Switches to the catalog state {@code stateId}, unless that needs a copy. */
+    /** Switches to the catalog state {@code stateId}, unless that needs a copy or another definition. */
     private boolean enterState(Connection connection, long stateId) throws SQLException {
         CatalogState next = CatalogState.findState(connection, stateId)
                 .orElseThrow(() -> new JournalReader.JournalGapException(horizon.position()));
-        if (!adoptDefinition(Installation.readDefinition(context.source())) || !next.continuesState(state)) {
+        Definition latest = Installation.readDefinition(context.source());
+        if (latest.id() != definition.id() || !next.continuesState(state)) {
             return false;
         }
+        adoptDefinition(latest);
         setState(next);
         return true;
     }
 
-    /** Returns false if {@code latest} needs a rebuild. */
-    private boolean adoptDefinition(Definition latest) {
-        if (latest.id() != definition.id()) {
-            LOG.info("Rebuilding, because the rules or the schema have changed");
+    /** Starts a batch if {@code next}, which has the same graph, has another id. */
+    private void adoptDefinition(Definition next) {
+        if (next.id() != definition.id()) {
+            LOG.info("Switching to the changed rules or schema after horizon {}", horizon.getNumber());
             needsRebuild = true;
-            return false;
+            sink.changeDefinition(next);
+        } else if (!next.schema().equals(definition.schema())) {
+            sink.updateIndexes(next);
         }
-        if (!latest.schema().equals(definition.schema())) {
-            sink.updateDefinition(latest);
-            definition = latest;
-        }
-        return true;
+        definition = next;
     }
 
     private void setState(CatalogState next) {
@@ -181,7 +186,10 @@ final class FeedCursor {
         return horizon.equals(horizons.getLast());
     }
 
-    /** Advances to a new horizon in one batch: from the journal where it explains a relation, otherwise by a copy. */
+    /**
+     * Advances to a new horizon and its definition in one batch: from the journal where it explains a relation, otherwise
+     * by a copy.
+     */
     private void copyChangedTables(Connection connection) throws SQLException {
         context.preemptions()
                 .runCopy(context.source(), pinned -> writePinnedBatch(connection, pinned))
@@ -191,7 +199,9 @@ final class FeedCursor {
     /** Returns the horizon to commit, or nothing if the sink needs a rebuild instead. */
     private Optional<Horizon> writePinnedBatch(Connection connection, PinnedHorizon pinned)
             throws SQLException, IOException {
-        if (!adoptDefinition(pinned.getDefinition())) {
+        if (!pinned.getDefinition().hasSameGraph(definition)) {
+            LOG.info("Rebuilding, because a change of the rules or the schema affects the key graph");
+            needsRebuild = true;
             return Optional.empty();
         }
         CatalogState next = pinned.getCatalogState();
@@ -199,17 +209,21 @@ final class FeedCursor {
         for (int table = 0; table < next.tables().size(); table++) {
             changedTables.set(
                     table,
-                    !next.tables().get(table).preservesRows(state.tables().get(table)));
+                    !next.tables().get(table).preservesRows(state.tables().get(table))
+                            || !pinned.getDefinition()
+                                    .schema()
+                                    .getTable(table)
+                                    .hasSameLayout(definition.schema().getTable(table)));
         }
         // The reader of the old state ignores the records of added partitions, which are copied.
         reader.readBatches(connection, List.of(horizon, pinned.getHorizon()), changedTables, batch -> {
-            TableCopier copier = prepareCopier(pinned, batch.unreadableTables());
-            beginBatch(batch);
-            batch.unreadableTables().stream().forEach(sink::replaceTable);
-            copier.copySerially((table, images) -> {
-                context.cancellationCheck().run();
-                images.forEach(image -> sink.upsertRow(table, image));
-            });
+            try (StagedRows rows = new StagedRows(context.spillDirectory(), context.cancellationCheck())) {
+                prepareCopier(pinned, batch.unreadableTables()).copySerially(rows);
+                adoptDefinition(pinned.getDefinition());
+                beginBatch(batch);
+                batch.unreadableTables().stream().forEach(sink::replaceTable);
+                rows.emitRows(sink);
+            }
         });
         setState(next);
         return Optional.of(pinned.getHorizon());

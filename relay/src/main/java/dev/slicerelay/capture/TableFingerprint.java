@@ -24,7 +24,7 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
     /**
      * A relation that stores rows.
      *
-     * @param version the file node, the trigger's version and the column types
+     * @param version the file node, the trigger's version, the column types and the expressions of virtual columns
      * @param columnIds for each field of a change record, the attribute number in the root table
      */
     record Leaf(String version, List<Integer> columnIds) {}

@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * key, a list of each value's children.
  */
 final class Edge {
-    final ForeignKey foreignKey;
     final KeyDomain domain;
-    private final Schema schema;
-    private final ReferenceKey encoder;
+    ForeignKey foreignKey;
+
+    /** The writer thread's encoder. */
+    ReferenceKey encoder;
+
+    private Schema schema;
 
     /** For each child, its value id plus one. */
     private final PagedArray values;
@@ -42,6 +45,13 @@ final class Edge {
         encoder = createEncoder();
         values = memory.createArray();
         children = new ChildLists(memory, domain.index());
+    }
+
+    /** Switches to another version of the foreign key, with the same column types. */
+    void bindForeignKey(Schema nextSchema, ForeignKey nextKey) {
+        schema = nextSchema;
+        foreignKey = nextKey;
+        encoder = createEncoder();
     }
 
     ReferenceKey createEncoder() {

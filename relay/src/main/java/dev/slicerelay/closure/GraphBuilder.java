@@ -45,7 +45,9 @@ final class GraphBuilder {
     private final OfficeDirectory offices;
     private final List<TableGraph> tables;
     private final BitSet universalTables = new BitSet();
+    private final List<Rule> canonicalRules;
     private final List<Rule> rules;
+    private final Map<Integer, RuleMask> masks = new HashMap<>();
     private final List<Dependency> dependencies = new ArrayList<>();
     private final Map<Integer, Edge> edges = new HashMap<>();
     private final Map<DomainKey, KeyDomain.Secondary> domains = new HashMap<>();
@@ -60,7 +62,8 @@ final class GraphBuilder {
         definition.rules().stream()
                 .filter(GraphBuilder::isUniversal)
                 .forEach(rule -> universalTables.set(rule.table()));
-        rules = definition.rules().stream()
+        canonicalRules = definition.listCanonicalRules();
+        rules = canonicalRules.stream()
                 .filter(rule -> isUniversal(rule) || !universalTables.get(rule.table()))
                 .toList();
     }
@@ -97,6 +100,11 @@ final class GraphBuilder {
                 .toList();
     }
 
+    /** Returns the bindings of what {@link #buildStages} has created. */
+    GraphBindings getBindings() {
+        return new GraphBindings(tables, offices, edges, masks);
+    }
+
     /** Returns {@code layer} and all layers that it depends on. */
     private static Set<Layer> findAncestors(Layer layer, Map<Layer, List<Dependency>> byTarget) {
         Set<Layer> visited = new HashSet<>();
@@ -114,6 +122,7 @@ final class GraphBuilder {
         TableGraph table = tables.get(rule.table());
         Layer target = table.selectedLayer;
         RuleMask mask = new RuleMask(rule, table.table, offices, memory);
+        masks.put(canonicalRules.indexOf(rule), mask);
         if (!mask.isConstant()) {
             table.masks.add(mask);
         }
@@ -218,7 +227,6 @@ final class GraphBuilder {
         return domains.computeIfAbsent(new DomainKey(parent.tableIndex, Set.copyOf(foreignKey.parentColumns())), _ -> {
             KeyDomain.Secondary domain = new KeyDomain.Secondary(
                     storage.createIndex(UnaryOperator.identity()),
-                    encoder,
                     memory.createArray(),
                     memory.createArray(),
                     new ArrayList<>());

@@ -2,7 +2,6 @@ package dev.slicerelay.closure;
 
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
-import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.PagedArray;
@@ -58,8 +57,7 @@ sealed interface KeyDomain {
     }
 
     /** The domain of another unique key, which {@code edges} reference. Both arrays hold ids plus one. */
-    record Secondary(
-            KeyIndex index, ReferenceKey encoder, PagedArray valuesByRow, PagedArray ownersByValue, List<Edge> edges)
+    record Secondary(KeyIndex index, PagedArray valuesByRow, PagedArray ownersByValue, List<Edge> edges)
             implements KeyDomain {
         @Override
         public int getValue(int row) {
@@ -80,7 +78,7 @@ sealed interface KeyDomain {
 
         /** Gives the row the value in its {@code columns}, null if it was deleted, and returns whether that is a change. */
         boolean updateRow(int row, @Nullable Row columns) {
-            byte[] key = columns == null ? null : encoder.encodeParent(columns);
+            byte[] key = columns == null ? null : edges.getFirst().encoder.encodeParent(columns);
             int newValue = key == null ? NOT_FOUND : index.findOrAddId(key);
             int oldValue = getValue(row);
             if (oldValue == newValue) {

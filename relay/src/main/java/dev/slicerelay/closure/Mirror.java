@@ -38,14 +38,15 @@ public final class Mirror implements Slices, AutoCloseable {
 
     private record SpilledEntries(long horizon, SpillArray entries) {}
 
-    private final Definition definition;
     private final Storage storage;
     private final OfficeDirectory offices;
     private final List<TableGraph> tables = new ArrayList<>();
     private final List<Stage> stages;
+    private final GraphBindings bindings;
     private final ChangeSet emptyChangeSet;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private volatile Definition definition;
     private volatile State state = State.LOADING;
     private @Nullable CompletableFuture<Position> checkpoint;
 
@@ -56,7 +57,9 @@ public final class Mirror implements Slices, AutoCloseable {
         for (Table table : definition.schema().tables()) {
             tables.add(new TableGraph(tables.size(), table, storage));
         }
-        stages = new GraphBuilder(definition, storage, offices, tables).buildStages();
+        GraphBuilder builder = new GraphBuilder(definition, storage, offices, tables);
+        stages = builder.buildStages();
+        bindings = builder.getBindings();
         emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
@@ -92,6 +95,19 @@ public final class Mirror implements Slices, AutoCloseable {
     public void loadRows(int table, List<byte[]> images) {
         requireState(state == State.LOADING, "loadRows");
         runWrite(() -> tables.get(table).loadRows(images));
+    }
+
+    /** Starts a batch under {@code next}, which has the same graph. The batch must replace each table whose layout differs. */
+    public void changeDefinition(Definition next) {
+        requireState(state == State.COMMITTED, "changeDefinition");
+        if (!next.hasSameGraph(definition)) {
+            throw new IllegalArgumentException(
+                    "definition " + next.id() + " has another key graph than " + definition.id());
+        }
+        startWrite("changeDefinition");
+        runWrite(() -> bindings.bindDefinition(next));
+        storage.setDefinitionId(next.id());
+        definition = next;
     }
 
     public void upsertRow(int table, byte[] image) {
@@ -238,6 +254,11 @@ public final class Mirror implements Slices, AutoCloseable {
     @Override
     public int getSlotLimit() {
         return offices.getSlotLimit();
+    }
+
+    @Override
+    public long getLayoutHorizon(int table) {
+        return tables.get(table).layoutHorizon.get();
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -23,10 +24,8 @@ import java.util.Map;
  * sets, so recreating it changes no set. Only {@link #findSlot} may run concurrently with the writer.
  */
 final class OfficeDirectory {
-    private final Table table;
     private final SetStore sets;
-    private final RowReader reader;
-    private final ReferenceKey encoder;
+    private Table table;
 
     /** In slot order, by the hexadecimal form of the office's {@link ReferenceKey}. */
     private final Map<String, Integer> slotsByKey = new LinkedHashMap<>();
@@ -39,8 +38,11 @@ final class OfficeDirectory {
     OfficeDirectory(Table table, SetStore sets) {
         this.table = table;
         this.sets = sets;
-        reader = new RowReader(table.columns());
-        encoder = createEncoder(table, table.keyColumns().getFirst());
+    }
+
+    /** Switches to another version of the offices table, with the same key. */
+    void bindTable(Table next) {
+        table = next;
     }
 
     ReferenceKey createEncoder(Table referencingTable, int column) {
@@ -73,10 +75,11 @@ final class OfficeDirectory {
     /** Records the insertion or deletion of a row of the offices table. */
     void toggleOffice(byte[] image) {
         int column = table.keyColumns().getFirst();
-        String text = PostgresText.formatValue(table.columns().get(column), reader.wrap(image), column);
+        Row row = new RowReader(table.columns()).wrap(image);
+        String text = PostgresText.formatValue(table.columns().get(column), row, column);
         // An office id is the key cast to text, which removes the padding of a character(n).
         String id = table.columns().get(column).kind() == ValueKind.PADDED_TEXT ? text.replaceFirst(" +\\z", "") : text;
-        byte[] key = requireNonNull(encoder.encodeParent(reader));
+        byte[] key = requireNonNull(createEncoder(table, column).encodeParent(row));
         int slot = slotsByKey.computeIfAbsent(HexFormat.of().formatHex(key), _ -> allocateSlot(key));
         if (slotsById.remove(id) == null) {
             slotsById.put(id, slot);

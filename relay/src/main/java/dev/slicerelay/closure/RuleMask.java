@@ -18,24 +18,30 @@ import org.jspecify.annotations.Nullable;
  * {@code office_column} rule, and otherwise all. It is stored so that propagation reads no images.
  */
 final class RuleMask {
-    final Rule rule;
-    private final Table table;
+    Rule rule;
+
     private final OfficeDirectory offices;
-    private final boolean isConstant;
 
     /** A set, or the negative marker of an office without a slot. */
     private final PagedArray values;
 
     private final Scalar hasMarkers;
-    private final ToIntFunction<Row> evaluator;
+    private Table table;
+    private boolean isConstant;
+    private ToIntFunction<Row> evaluator;
 
     RuleMask(Rule rule, Table table, OfficeDirectory offices, PagedMemory memory) {
-        this.rule = rule;
-        this.table = table;
         this.offices = offices;
-        isConstant = rule.filter() == null && !(rule.selector() instanceof Rule.OfficeColumn);
         values = memory.createArray();
         hasMarkers = memory.createScalar();
+        bindRule(rule, table);
+    }
+
+    /** Sets what later evaluations use. The stored values stay. */
+    void bindRule(Rule nextRule, Table nextTable) {
+        rule = nextRule;
+        table = nextTable;
+        isConstant = rule.filter() == null && !(rule.selector() instanceof Rule.OfficeColumn);
         evaluator = createEvaluator();
     }
 

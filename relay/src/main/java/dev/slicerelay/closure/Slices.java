@@ -37,6 +37,12 @@ public interface Slices {
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();
 
+    /**
+     * Returns the first horizon of the batch that last changed the table's layout, or 0. The horizons of row versions do not
+     * reveal how the table's values differ from those before it. Only the writer thread may call this.
+     */
+    long getLayoutHorizon(int table);
+
     /** Returns the exclusive upper bound of the table's row ids. */
     int getRowLimit(int table);
 

@@ -3,14 +3,17 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.store.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.Scalar;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +28,7 @@ final class TableGraph {
     private static final int BLOCK_SHIFT = 4;
 
     final int tableIndex;
-    final Table table;
+
     final KeyIndex index;
     final Layer selectedLayer;
     final TableChanges changes;
@@ -38,9 +41,12 @@ final class TableGraph {
     /** The masks that depend on row values. */
     final List<RuleMask> masks = new ArrayList<>();
 
+    /** See {@link Slices#getLayoutHorizon}. */
+    final Scalar layoutHorizon;
+
+    Table table;
+
     private final Storage storage;
-    private final RowReader reader;
-    private final RowReader oldReader;
 
     /** For each block of 16 rows, the horizon of its latest version. */
     private final PagedArray blockHorizons;
@@ -52,12 +58,15 @@ final class TableGraph {
 
     private final List<byte @Nullable []> queuedImages = new ArrayList<>();
     private Layer sliceLayer;
+    private RowReader reader;
+    private RowReader oldReader;
 
     TableGraph(int tableIndex, Table table, Storage storage) {
         this.tableIndex = tableIndex;
         this.table = table;
         this.storage = storage;
-        index = storage.createIndex(image -> RowWriter.extractKey(table, image));
+        index = storage.createIndex(image -> RowWriter.extractKey(this.table, image));
+        layoutHorizon = storage.getMemory().createScalar();
         reader = new RowReader(table.columns());
         oldReader = new RowReader(table.columns());
         blockHorizons = storage.getMemory().createArray();
@@ -77,6 +86,52 @@ final class TableGraph {
 
     void createSliceLayer() {
         sliceLayer = new Layer(this, storage);
+    }
+
+    /** Switches to {@code next}. If its layout differs, the images are converted, with NULL in added and retyped columns. */
+    void bindTable(Table next) {
+        if (!next.hasSameLayout(table)) {
+            int[] sourceColumns = Column.getLayout(next.columns()).stream()
+                    .mapToInt(Column.getLayout(table.columns())::indexOf)
+                    .toArray();
+            RowWriter writer = new RowWriter(sourceColumns.length);
+            index.convertImages(image -> {
+                reader.wrap(image);
+                for (int column : sourceColumns) {
+                    if (column < 0) {
+                        writer.addNull();
+                    } else {
+                        writer.addValue(reader, column);
+                    }
+                }
+                return writer.finishRow();
+            });
+            reader = new RowReader(next.columns());
+            oldReader = new RowReader(next.columns());
+            layoutHorizon.set(storage.getPosition().horizon() + 1);
+        }
+        table = next;
+    }
+
+    /** Gives {@code mask} another version of its rule, and evaluates every row if the predicate differs. */
+    void bindRule(RuleMask mask, Rule rule) {
+        boolean hasSameFilter = mask.rule.getFilterSignature().equals(rule.getFilterSignature());
+        boolean wasConstant = mask.isConstant();
+        mask.bindRule(rule, table);
+        if (hasSameFilter) {
+            return;
+        }
+        masks.remove(mask);
+        if (!mask.isConstant()) {
+            masks.add(mask);
+        }
+        for (int row = 0; row < getRowLimit(); row++) {
+            Row columns = index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+            // The stored values of a constant mask are not maintained.
+            if ((mask.updateRow(row, columns) || wasConstant) && columns != null) {
+                selectedLayer.invalidateRow(row, true);
+            }
+        }
     }
 
     int getRowLimit() {

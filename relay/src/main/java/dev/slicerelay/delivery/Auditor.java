@@ -137,8 +137,10 @@ final class Auditor {
         }
     }
 
-    void onReconciled() {
-        lastAuditNanos.set(runtime.getNanos());
+    void onReconciled(boolean comparedAllTables) {
+        if (comparedAllTables) {
+            lastAuditNanos.set(runtime.getNanos());
+        }
         if (unrepairedResult != null) {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
             completeRequests(unrepairedResult);

@@ -52,6 +52,12 @@ final class DeliveryLoop {
     /** Whether the ledger can compute a difference from {@code position}. */
     private boolean positionUsable;
 
+    /** Whether the office still has another schema, so that even an empty delivery is due. */
+    private boolean migrationPending;
+
+    /** Whether this connection's last query belonged to a reconciliation of all tables, which counts as an audit. */
+    private boolean comparedAllTables;
+
     private boolean pollPending;
     private long sentRowCount;
     private long expectedRowCount;
@@ -81,11 +87,18 @@ final class DeliveryLoop {
     }
 
     /** Starts at the position in {@code hello}, and continues the previous session's work if it still applies. */
-    void start(Message.Hello hello, int officeSlot, boolean isPositionUsable, CompletableFuture<Work> inheritedWork) {
+    void start(
+            Message.Hello hello,
+            int officeSlot,
+            boolean isPositionUsable,
+            boolean needsMigration,
+            CompletableFuture<Work> inheritedWork) {
         position = hello.report().position();
         cursor = position;
         slot = officeSlot;
-        positionUsable = isPositionUsable;
+        migrationPending = needsMigration;
+        // A migration discards the office's exceptions, and only a comparison finds their rows again.
+        positionUsable = isPositionUsable && !(needsMigration && hello.report().countExceptions() > 0);
         awaitWork(inheritedWork, work -> {
             if (!planner.canResume(work, hello)) {
                 work.close();
@@ -160,8 +173,9 @@ final class DeliveryLoop {
         }
         if (transfer.isFromInventory()) {
             positionUsable = true;
-            auditor.onReconciled();
+            auditor.onReconciled(comparedAllTables);
         }
+        migrationPending = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
         position = transfer.getTarget();
         cursor = position;
@@ -227,7 +241,10 @@ final class DeliveryLoop {
             return;
         }
         phase = Phase.LIVE;
-        auditor.startIfDue(fromHorizon, slot);
+        // A migration ends the office's inspections.
+        if (!migrationPending) {
+            auditor.startIfDue(fromHorizon, slot);
+        }
         if (changes.getEntryCount() > options.inlineEntryCount()) {
             planOnWorker(runtime.liveExecutor(), () -> planner.planRecentChanges(from, changes));
         } else {
@@ -238,7 +255,9 @@ final class DeliveryLoop {
     private void deliverInline(RecentChanges changes, long nowNanos) {
         try (changes) {
             Plan plan = ledger.planRecentChanges(changes);
-            if (plan.getGroupCount() > 0 || (!changes.getEnd().equals(position) && pacer.isPositionDue(nowNanos))) {
+            if (plan.getGroupCount() > 0
+                    || migrationPending
+                    || (!changes.getEnd().equals(position) && pacer.isPositionDue(nowNanos))) {
                 beginWork(planner.createInlineTransfer(position, plan));
             } else {
                 plan.close();
@@ -264,6 +283,7 @@ final class DeliveryLoop {
 
     private void sendQuery(Reconciliation reconciliation, Inspection inspection) {
         phase = reconciliation.getPhase();
+        comparedAllTables = !reconciliation.isPartial();
         enterState(new AwaitingAnswer(reconciliation, inspection));
         inspection.sendQuery(reconciliation.getQuery());
     }

@@ -5,6 +5,7 @@ import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RecentChanges;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
 
 /** Turns one office's differences in the ledger into {@link Work}. It has no mutable state, so workers may call it. */
@@ -36,7 +37,12 @@ final class DeliveryPlanner {
     }
 
     Work createReconciliation(Position from) {
-        return new Work.Comparing(new Reconciliation(generation, officeId, from, idGenerator.getAsLong()));
+        return createReconciliation(from, new BitSet());
+    }
+
+    private Work createReconciliation(Position from, BitSet alteredTables) {
+        return new Work.Comparing(
+                new Reconciliation(generation, officeId, from, idGenerator.getAsLong(), alteredTables));
     }
 
     /** Takes ownership of {@code plan}, which is too small to be worth resuming. */
@@ -59,7 +65,7 @@ final class DeliveryPlanner {
     Work planCatchUp(Position from, long fromHorizon) {
         Plan plan = generation.ledger().planCatchUp(officeId, fromHorizon, false);
         return plan == null
-                ? createReconciliation(from)
+                ? createReconciliation(from, generation.ledger().findAlteredTables(fromHorizon))
                 : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);
     }
 

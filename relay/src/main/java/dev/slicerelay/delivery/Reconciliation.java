@@ -6,22 +6,30 @@ import dev.slicerelay.ledger.PlanBuilder;
 import dev.slicerelay.ledger.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.InventoryQuery;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a delivery from what an office really holds. One thread uses it at a time, and it outlives a broken connection.
  * It opens its view only with the first answer, so an office that waits for its turn pins nothing.
+ *
+ * <p>A partial reconciliation compares only the tables whose layout has changed since the office's position, and catches
+ * up the others from the log. It becomes a full one if the log cannot give their difference.
  */
 final class Reconciliation implements AutoCloseable {
     private final Generation generation;
     private final String officeId;
     private final Position from;
     private final long id;
-    private final PlanBuilder builder;
+    /** The tables to compare in a partial reconciliation. It is empty in a full one. */
+    private final BitSet alteredTables;
+
+    private PlanBuilder builder;
     private @Nullable SliceView view;
     private @Nullable Comparison comparison;
 
-    Reconciliation(Generation generation, String officeId, Position from, long id) {
+    Reconciliation(Generation generation, String officeId, Position from, long id, BitSet alteredTables) {
+        this.alteredTables = alteredTables;
         this.id = id;
         this.generation = generation;
         this.officeId = officeId;
@@ -49,9 +57,20 @@ final class Reconciliation implements AutoCloseable {
     }
 
     InventoryQuery getQuery() {
-        return comparison == null
-                ? Comparison.createFirstQuery(generation.ledger().getSchema(), true)
-                : comparison.getQuery();
+        if (comparison != null) {
+            return comparison.getQuery();
+        }
+        return isPartial()
+                ? new InventoryQuery(
+                        alteredTables.stream()
+                                .mapToObj(InventoryQuery.Scope::forTable)
+                                .toList(),
+                        true)
+                : Comparison.createFirstQuery(generation.ledger().getSchema(), true);
+    }
+
+    boolean isPartial() {
+        return !alteredTables.isEmpty();
     }
 
     /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
@@ -59,6 +78,13 @@ final class Reconciliation implements AutoCloseable {
     Plan processAnswer(byte[] answer) {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
+            if (isPartial() && !generation.ledger().writeCatchUp(view, from.horizon(), alteredTables, false, builder)) {
+                close();
+                view = null;
+                builder = generation.ledger().createPlanBuilder();
+                alteredTables.clear();
+                return null;
+            }
             comparison = generation.ledger().startComparison(view, getQuery(), builder);
         }
         comparison.processAnswer(answer);

@@ -197,12 +197,18 @@ final class Session implements Link.Listener {
         if (slot.isEmpty()) {
             return false;
         }
-        link.send(new Message.Welcome(hello.schemaHash() == generation.schemaHash() ? null : ledger.getSchema()));
+        boolean needsMigration = hello.schemaHash() != generation.schemaHash();
+        link.send(new Message.Welcome(needsMigration ? ledger.getSchema() : null));
         link.flush();
         DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();
         enterState(new Serving(generation, loop));
-        loop.start(hello, slot.getAsInt(), inHistory && slot.getAsInt() != Slices.NOT_FOUND, inheritedWork);
+        loop.start(
+                hello,
+                slot.getAsInt(),
+                inHistory && slot.getAsInt() != Slices.NOT_FOUND,
+                needsMigration,
+                inheritedWork);
         return true;
     }
 

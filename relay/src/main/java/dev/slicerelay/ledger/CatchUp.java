@@ -3,6 +3,7 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.store.RowImages;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class CatchUp {
     private final SliceView view;
     private final long fromHorizon;
+    private final BitSet skippedTables;
     private final DifferenceSink sink;
     private final List<TableEvents> tables;
     private boolean officeToggled;
@@ -29,7 +31,8 @@ final class CatchUp {
      */
     private record TableEvents(RoaringBitmap held, RoaringBitmap notHeld, Set<ByteBuffer> gainedKeys) {}
 
-    CatchUp(SliceView view, long fromHorizon, DifferenceSink sink) {
+    CatchUp(SliceView view, long fromHorizon, BitSet skippedTables, DifferenceSink sink) {
+        this.skippedTables = skippedTables;
         this.view = view;
         this.fromHorizon = fromHorizon;
         this.sink = sink;
@@ -51,7 +54,9 @@ final class CatchUp {
             return false;
         }
         for (int table = 0; table < tables.size(); table++) {
-            writeUpserts(table, resendRegained);
+            if (!skippedTables.get(table)) {
+                writeUpserts(table, resendRegained);
+            }
         }
         return true;
     }
@@ -59,6 +64,9 @@ final class CatchUp {
     private void processEvent(LogEvent event) {
         if (event.kind() == LogEvent.Kind.OFFICE_TOGGLED) {
             officeToggled = true;
+            return;
+        }
+        if (skippedTables.get(event.table())) {
             return;
         }
         TableEvents events = tables.get(event.table());

@@ -13,10 +13,12 @@ import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.store.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An office holds its slice at the position that it reports, so the ledger has no state for any office. It answers for a
  * recent position from the {@link BatchWindow}, for an older one from the {@link MembershipLog}, and for any other through a
  * {@link Comparison}.
+ *
+ * <p>A ledger has one schema. Its {@link #createSuccessor successor} continues with the same batches and log, except that
+ * an office from before a change of a table's layout needs a comparison of that table.
  *
  * <p>The capture thread calls {@link #appendBatch}, {@link #releaseHorizons} and {@link #flushLog}. It holds the store's
  * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
@@ -39,7 +44,12 @@ public final class Ledger {
     private final LedgerOptions options;
     private final BatchWindow window;
     private final MembershipLog log;
-    private volatile Schema schema;
+    private final Schema schema;
+
+    /** The result of {@link Slices#getLayoutHorizon} for each table. */
+    private final long[] layoutHorizons;
+
+    private volatile boolean hasSuccessor;
 
     /** Completes when the log has the events of every published batch. A failure is permanent. */
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
@@ -68,6 +78,39 @@ public final class Ledger {
                         options.nanoClock().getAsLong()),
                 options.windowRetention());
         log = new MembershipLog(directory, storeId, position, options);
+        layoutHorizons = readLayoutHorizons();
+    }
+
+    private Ledger(Ledger predecessor, Schema schema) {
+        this.schema = schema;
+        slices = predecessor.slices;
+        readLock = predecessor.readLock;
+        directory = predecessor.directory;
+        options = predecessor.options;
+        window = predecessor.window;
+        log = predecessor.log;
+        recorded = predecessor.recorded;
+        layoutHorizons = readLayoutHorizons();
+    }
+
+    private long[] readLayoutHorizons() {
+        return IntStream.range(0, schema.tables().size())
+                .mapToLong(slices::getLayoutHorizon)
+                .toArray();
+    }
+
+    /**
+     * Returns the ledger for {@code nextSchema}. The capture thread calls it before it commits a batch under that schema.
+     * This ledger then has no recent changes and its views fail, so its sessions cannot send a row of a later batch.
+     */
+    public Ledger createSuccessor(Schema nextSchema) {
+        hasSuccessor = true;
+        return new Ledger(this, nextSchema);
+    }
+
+    /** Waits until the log has the events of every published batch. */
+    public void awaitLog() {
+        recorded.join();
     }
 
     /** Adds a committed batch. {@code onPublished} runs as soon as live deliveries can read it. */
@@ -110,9 +153,19 @@ public final class Ledger {
         return schema;
     }
 
-    /** Replaces the offices' schema with one that has the same tables, columns and foreign keys. */
-    public void setSchema(Schema schema) {
-        this.schema = schema;
+    /** Returns the tables whose layout has changed after {@code horizon}. */
+    public BitSet findAlteredTables(long horizon) {
+        BitSet tables = new BitSet();
+        for (int table = 0; table < layoutHorizons.length; table++) {
+            if (horizon < layoutHorizons[table]) {
+                tables.set(table);
+            }
+        }
+        return tables;
+    }
+
+    private BatchWindow.@Nullable Pin pinHorizon(long horizon) {
+        return findAlteredTables(horizon).isEmpty() ? window.pinHorizon(horizon) : null;
     }
 
     public RowImages getImages() {
@@ -156,14 +209,20 @@ public final class Ledger {
      * head, or at a batch from {@code minEndHorizon} on that has more than {@code largeEntryCount} entries for the office.
      */
     public @Nullable RecentChanges findRecentChanges(long horizon, int slot, long minEndHorizon, int largeEntryCount) {
-        BatchWindow.Pin pin = window.pinHorizon(horizon);
-        return pin == null ? null : new RecentChanges(pin, slot, minEndHorizon, largeEntryCount);
+        BatchWindow.Pin pin = pinHorizon(horizon);
+        RecentChanges changes = pin == null ? null : new RecentChanges(pin, slot, minEndHorizon, largeEntryCount);
+        // The check follows the choice of the range, which could otherwise include a batch of the successor.
+        if (changes != null && hasSuccessor) {
+            changes.close();
+            return null;
+        }
+        return changes;
     }
 
     /** Opens the slice of the office that has {@code slot} at a recent horizon, or returns null. Never blocks. */
     public @Nullable SliceView findView(long horizon, int slot) {
-        BatchWindow.Pin pin = window.pinHorizon(horizon);
-        return pin == null ? null : new SliceView(slices, readLock, pin, slot);
+        BatchWindow.Pin pin = pinHorizon(horizon);
+        return pin == null ? null : new SliceView(slices, schema, () -> hasSuccessor, readLock, pin, slot);
     }
 
     /** Opens the office's slice at the head. */
@@ -212,15 +271,25 @@ public final class Ledger {
      * @param resendRegained whether to include unchanged rows that left the slice and came back
      */
     public @Nullable Plan planCatchUp(String officeId, long fromHorizon, boolean resendRegained) {
+        if (!findAlteredTables(fromHorizon).isEmpty()) {
+            return null;
+        }
         try (SliceView view = openView(officeId);
                 PlanBuilder builder = createPlanBuilder()) {
-            return writeCatchUp(view, fromHorizon, resendRegained, builder) ? builder.buildPlan(view) : null;
+            return writeCatchUp(view, fromHorizon, new BitSet(), resendRegained, builder)
+                    ? builder.buildPlan(view)
+                    : null;
         }
     }
 
-    boolean writeCatchUp(SliceView view, long fromHorizon, boolean resendRegained, DifferenceSink sink) {
-        recorded.join();
-        return new CatchUp(view, fromHorizon, sink).writeDifference(log, resendRegained);
+    /**
+     * Writes the difference of all but {@code skippedTables}, or returns false if the log cannot give it; the content of
+     * {@code sink} is then meaningless. It lacks some updates of the {@link #findAlteredTables altered tables}.
+     */
+    public boolean writeCatchUp(
+            SliceView view, long fromHorizon, BitSet skippedTables, boolean resendRegained, DifferenceSink sink) {
+        awaitLog();
+        return new CatchUp(view, fromHorizon, skippedTables, sink).writeDifference(log, resendRegained);
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -4,6 +4,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,7 +27,8 @@ public final class PastSliceScanner implements DifferenceSink {
     public static boolean scanKeys(Ledger ledger, String officeId, long horizon, KeyConsumer consumer) {
         PastSliceScanner scanner = new PastSliceScanner(consumer);
         try (SliceView view = ledger.openView(officeId)) {
-            if (horizon < view.getPosition().horizon() && !ledger.writeCatchUp(view, horizon, false, scanner)) {
+            if (horizon < view.getPosition().horizon()
+                    && !ledger.writeCatchUp(view, horizon, new BitSet(), false, scanner)) {
                 return false;
             }
             for (int table = 0; table < view.getSchema().tables().size(); table++) {

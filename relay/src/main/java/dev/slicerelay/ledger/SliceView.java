@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,6 +27,8 @@ public final class SliceView implements AutoCloseable {
     private static final int ROWS_PER_LOCK = 1 << 16;
 
     private final Slices slices;
+    private final Schema schema;
+    private final BooleanSupplier isSchemaObsolete;
     private final Lock readLock;
     private final BatchWindow.Pin pin;
     private final int slot;
@@ -40,7 +43,15 @@ public final class SliceView implements AutoCloseable {
         void accept(int row, long address, Row values);
     }
 
-    SliceView(Slices slices, Lock readLock, BatchWindow.Pin pin, int slot) {
+    SliceView(
+            Slices slices,
+            Schema schema,
+            BooleanSupplier isSchemaObsolete,
+            Lock readLock,
+            BatchWindow.Pin pin,
+            int slot) {
+        this.schema = schema;
+        this.isSchemaObsolete = isSchemaObsolete;
         this.slices = slices;
         this.readLock = readLock;
         this.pin = pin;
@@ -57,7 +68,7 @@ public final class SliceView implements AutoCloseable {
     }
 
     public Schema getSchema() {
-        return slices.getDefinition().getOfficeSchema();
+        return schema;
     }
 
     public RowImages getImages() {
@@ -153,6 +164,10 @@ public final class SliceView implements AutoCloseable {
         updateOverlays();
         readLock.lock();
         try {
+            if (isSchemaObsolete.getAsBoolean()) {
+                throw new IllegalStateException(
+                        "the schema changed after horizon " + getPosition().horizon() + "; retry");
+            }
             updateOverlays();
             return read.getAsInt();
         } finally {

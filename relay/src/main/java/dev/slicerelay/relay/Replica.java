@@ -11,6 +11,7 @@ import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -110,12 +111,28 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     @Override
-    public void updateDefinition(Definition definition) {
+    public void changeDefinition(Definition definition) {
+        // The membership log's recorder reads images in the layout of the mirror's definition.
+        requireNonNull(contents).ledger().awaitLog();
+        lockMirror().changeDefinition(definition);
+        switchSchema(definition.getOfficeSchema());
+        // A restart cannot use a checkpoint of the previous definition.
+        nextCheckpointNanos = options.nanoClock().getAsLong();
+    }
+
+    @Override
+    public void updateIndexes(Definition definition) {
+        switchSchema(definition.getOfficeSchema());
+    }
+
+    /** Ends the sessions of any other schema. Offices are admitted again after the next {@link #confirmCurrent}. */
+    private void switchSchema(Schema schema) {
         Contents current = requireNonNull(contents);
-        if (!definition.getOfficeSchema().equals(current.ledger().getSchema())) {
+        if (!schema.equals(current.ledger().getSchema())) {
             hub.detachLedger("the schema has changed");
-            current.ledger().setSchema(definition.getOfficeSchema());
-            hub.attachLedger(current.ledger(), current.mirror().getRowCount());
+            Ledger ledger = current.ledger().createSuccessor(schema);
+            contents = new Contents(current.mirror(), ledger, current.readLock());
+            hub.attachLedger(ledger, current.mirror().getRowCount());
         }
     }
 
@@ -245,7 +262,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
                 .flushLog()
                 .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> result.set(position))
                 .exceptionally(failure -> {
-                    if (current.equals(contents)) {
+                    if (current.mirror().equals(mirror)) {
                         LOG.warn("Cannot write a checkpoint to {}: {}", storeDirectory, failure.getMessage());
                     }
                     return null;

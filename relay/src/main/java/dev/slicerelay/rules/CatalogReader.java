@@ -159,10 +159,10 @@ final class CatalogReader {
         Collation collation = collations
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
-        return new SourceColumn(column, type, collation, row.getString("virtual_expression"));
+        return new SourceColumn(column, type, collation);
     }
 
-    /** Returns the distinct foreign keys of each table. */
+    /** Returns the distinct foreign keys of each table, in an order that does not depend on their names. */
     private Map<Long, List<Reference>> readReferences() throws SQLException {
         Map<List<?>, Reference> distinct = new LinkedHashMap<>();
         queryResource("read-foreign-keys.sql", this::readReference).stream()
@@ -170,7 +170,8 @@ final class CatalogReader {
                 .forEach(key -> distinct.putIfAbsent(
                         List.of(key.childId(), key.childColumnIds(), key.parentId(), key.parentColumnIds()), key));
         return distinct.values().stream()
-                .sorted(Comparator.comparing(Reference::name))
+                .sorted(Comparator.comparing(
+                        key -> key.childColumnIds() + " " + key.parentId() + key.parentColumnIds()))
                 .collect(Collectors.groupingBy(Reference::childId));
     }
 

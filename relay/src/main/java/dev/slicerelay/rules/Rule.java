@@ -29,7 +29,13 @@ public record Rule(int table, Selector selector, @Nullable Filter filter, int li
      * A {@code where} predicate.
      *
      * @param sql the predicate with the current, quoted and unqualified column names
+     * @param signature equal only for two predicates of a table that select the same rows
      * @param predicate thread-safe; true exactly when PostgreSQL evaluates {@code sql} to true
      */
-    public record Filter(String sql, Predicate<Row> predicate) {}
+    public record Filter(String sql, String signature, Predicate<Row> predicate) {}
+
+    /** Returns the filter's signature, which is empty without a filter. */
+    public String getFilterSignature() {
+        return filter == null ? "" : filter.signature();
+    }
 }

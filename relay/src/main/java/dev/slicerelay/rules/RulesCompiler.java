@@ -106,14 +106,16 @@ public final class RulesCompiler {
         };
         Rule.Filter filter = entry.where() == null ? null : compileFilter(entry, table, entry.where());
         signatures.add(table.id() + " " + entry.selector().getKey() + " " + argument
-                + (filter == null ? "" : " " + filter.sql()));
+                + (filter == null ? "" : " " + filter.signature()));
         return new Rule(builder.getTableIndex(table), selector, filter, entry.line());
     }
 
     private Rule.Filter compileFilter(RuleEntry entry, SourceTable table, RulesFile.Where where) throws SQLException {
         String context = "in the where predicate of table " + table.getDisplayName() + ": ";
+        List<String> operands = new ArrayList<>();
         PredicateParser parser = new PredicateParser(where.sql(), name -> {
             SourceColumn column = resolveIncludedColumn(entry, table, new Name(name, where.line()));
+            operands.add(column.id() + " " + builder.buildColumn(table, column).sqlType());
             return new Expression.ColumnReference(
                     column.withReplicated(builder.buildColumn(table, column)),
                     builder.getColumnIndex(table, column.id()));
@@ -121,7 +123,7 @@ public final class RulesCompiler {
         try {
             PredicateCompiler compiler = new PredicateCompiler(connection);
             Predicate<Row> predicate = compiler.compilePredicate(parser.parsePredicate());
-            compiler.getEnumOrders().forEach(labels -> signatures.add("enum " + labels));
+
             if (!resolver.followsBindings()) {
                 // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
                 Sql.executeScript(
@@ -130,7 +132,8 @@ public final class RulesCompiler {
                                 + Statements.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql()
                                 + " LIMIT 0");
             }
-            return new Rule.Filter(parser.formatSql(), predicate);
+            return new Rule.Filter(
+                    parser.formatSql(), parser.formatSql() + operands + compiler.getEnumOrders(), predicate);
         } catch (PredicateException e) {
             throw new RulesException(where.line(), context + e.getMessage() + resolver.getRerunHint(), e);
         } catch (PSQLException e) {
@@ -190,12 +193,7 @@ public final class RulesCompiler {
         ByteWriter output = new ByteWriter();
         output.writeBytes(SchemaCodec.encodeSchema(new Schema(schema.catalogId(), tables, schema.foreignKeys())));
         output.writeList(signatures, output::writeString);
-        for (Table table : tables) {
-            // SET EXPRESSION changes the values of a virtual column without writing a row or a file.
-            table.columns()
-                    .forEach(column -> output.writeString(
-                            catalog.getTable(table.id()).getColumn(column.id()).virtualExpression()));
-        }
+
         return Hashing.hashBytes(output.toByteArray());
     }
 }

@@ -33,10 +33,8 @@ final class SchemaBuilder {
         this.catalog = catalog;
         this.excluded = excluded;
         ruleLines.forEach((id, line) -> origins.put(id, new Origin(line, "")));
-        // Catalog order makes the schema independent of the order of the rules.
-        List<Long> roots = catalog.tables().keySet().stream()
-                .filter(ruleLines::containsKey)
-                .toList();
+        // Sorting by id makes the order of the tables independent of their names and of the order of the rules.
+        List<Long> roots = ruleLines.keySet().stream().sorted().toList();
         tableIds = ComponentFinder.findComponents(roots, this::visitTable).stream()
                 .flatMap(List::stream)
                 .toList();

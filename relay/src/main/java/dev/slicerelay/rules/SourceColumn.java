@@ -6,15 +6,14 @@ import dev.slicerelay.model.Column;
  * A column in the source's catalog.
  *
  * @param replicated the column as relays and offices see it
- * @param virtualExpression the expression tree of a virtual generated column, otherwise empty
  */
-record SourceColumn(Column replicated, SourceType type, Collation collation, String virtualExpression) {
+record SourceColumn(Column replicated, SourceType type, Collation collation) {
     int id() {
         return replicated.id();
     }
 
     SourceColumn withReplicated(Column column) {
-        return new SourceColumn(column, type, collation, virtualExpression);
+        return new SourceColumn(column, type, collation);
     }
 
     String name() {

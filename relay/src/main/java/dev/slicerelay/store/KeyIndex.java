@@ -214,6 +214,21 @@ public final class KeyIndex {
         return true;
     }
 
+    /** Replaces each image, also the last one of a deleted row, with one that has the same key and horizons. */
+    public void convertImages(UnaryOperator<byte[]> converter) {
+        for (int id = 0; id < getIdLimit(); id++) {
+            long entry = entries.getLong(id);
+            if ((entry & ADDRESS_MASK) != 0 && (entry & KEY_ONLY) == 0) {
+                LogRecord record = log.readRecord(entry & ADDRESS_MASK);
+                byte[] image = converter.apply(record.payload());
+                replaceAddress(
+                        id,
+                        log.appendRecord(
+                                new LogRecord(owner, id, record.changedHorizon(), record.createdHorizon(), image)));
+            }
+        }
+    }
+
     /** Returns a row to the version that it had at the start of the batch. */
     public void restoreAddress(int id, long address) {
         log.setLive(address, true);

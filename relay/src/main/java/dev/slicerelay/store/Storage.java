@@ -29,7 +29,7 @@ public final class Storage implements AutoCloseable {
     private static final int MIN_RECLAIMED_IDS = 4096;
 
     private final Path directory;
-    private final long definitionId;
+
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory, () -> getPosition().horizon());
     private final WorkerPool workers = new WorkerPool(memory, sets);
@@ -42,6 +42,7 @@ public final class Storage implements AutoCloseable {
     private final LogCompactor compactor;
     private final Checkpointer checkpointer;
     private volatile Position position = Position.NONE;
+    private long definitionId;
     private long graphHorizon;
     private long newlyRetiredIdCount;
 
@@ -126,6 +127,11 @@ public final class Storage implements AutoCloseable {
             newlyRetiredIdCount++;
         }));
         return indexes.getLast();
+    }
+
+    /** Sets the definition id of later checkpoints. */
+    public void setDefinitionId(long definitionId) {
+        this.definitionId = definitionId;
     }
 
     public SpillArray createSpillArray() {

@@ -40,11 +40,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
        a.attnotnull AND (a.attrelid, a.attnum) NOT IN (
            SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0
        ) AS not_null,
-       a.attcollation,
-       CASE WHEN a.attgenerated = 'v'
-           THEN (SELECT adbin::text FROM pg_attrdef WHERE adrelid = a.attrelid AND adnum = a.attnum)
-           ELSE ''
-       END AS virtual_expression
+       a.attcollation
 FROM resolved r
 JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
 JOIN pg_attribute a ON a.attrelid = r.table_id AND a.attnum = r.number

@@ -122,24 +122,43 @@ class CatalogChangeTest {
 
     @Test
     void followsColumnChanges() {
-        for (String statement : List.of(
-                "ADD extra integer DEFAULT 5", "DROP note", "RENAME id TO price_id", "ALTER amount TYPE bigint")) {
+        for (String statement : List.of("ADD extra integer DEFAULT 5", "DROP note", "ALTER amount TYPE bigint")) {
             assertChange(
                     "UPDATE price SET amount = 1; ALTER TABLE price " + statement
-                            + "; UPDATE sale SET note = note || '.'",
-                    "rebuild");
+                            + "; UPDATE price SET amount = 7 WHERE id = 1; UPDATE sale SET note = note || '.'",
+                    "price");
             assertChange("UPDATE price SET amount = 2");
         }
+        assertChange(
+                "UPDATE price SET amount = 5; ALTER TABLE price RENAME id TO price_id; UPDATE price SET amount = 6 WHERE price_id = 1");
+        assertChange("ALTER TABLE price ALTER amount SET NOT NULL");
+        assertChange("ALTER TABLE price ALTER price_id TYPE bigint", "rebuild");
+        assertChange("ALTER TABLE price ALTER product_id TYPE bigint", "rebuild");
         assertChange("ALTER TABLE price ALTER amount TYPE bigint USING amount * 100", "price");
         assertChange(
                 "UPDATE price SET amount = 3; ALTER TABLE price ADD temporary text; UPDATE price SET amount = 4; ALTER TABLE price DROP temporary",
                 "price");
-        assertChange("ALTER TABLE price ADD span interval", "rebuild");
+        assertChange("ALTER TABLE price ADD span interval", "price");
         assertChange("SET IntervalStyle = iso_8601; UPDATE price SET span = '1 day'");
         assertChange(
-                "CREATE SCHEMA \"Other\"; ALTER TABLE price RENAME TO \"Ta?ri'ff\"; ALTER TABLE \"Ta?ri'ff\" SET SCHEMA \"Other\"",
-                "rebuild");
+                "CREATE SCHEMA \"Other\"; ALTER TABLE price RENAME TO \"Ta?ri'ff\"; ALTER TABLE \"Ta?ri'ff\" SET SCHEMA \"Other\"");
+        assertChange("ALTER TABLE sale SET SCHEMA \"Other\"; ALTER TABLE \"Other\".sale RENAME TO \"A\"");
         assertThat(feed.getRows("Ta?ri'ff")).containsExactly("1|4|1|5|1 day", "2|4|1|5|1 day");
+    }
+
+    @Test
+    void followsRuleChanges() throws SQLException {
+        String rules = TestFeed.formatRules("sale") + "  - {table: price, office_column: id, where: amount > 10}\n";
+        TestFeed.installRules(database, rules);
+        feed.assertCopies("rebuild");
+        TestFeed.installRules(database, rules.replace("10", "20"));
+        feed.assertCopies();
+        TestFeed.installRules(database, rules + "tables: {product: {exclude_columns: [code]}}\n");
+        feed.assertCopies("product");
+        TestFeed.installRules(database, rules);
+        feed.assertCopies("product");
+        TestFeed.installRules(database, rules.replace("column: id", "column: amount"));
+        feed.assertCopies("rebuild");
     }
 
     @Test
@@ -225,7 +244,7 @@ class CatalogChangeTest {
     @CsvSource({"STORED, 150000", "VIRTUAL, 180000"})
     void capturesGeneratedColumns(String kind, int minimumVersion) {
         assumeTrue(database.queryLong("SHOW server_version_num") >= minimumVersion);
-        assertChange("ALTER TABLE sale ADD third numeric(6, 2) GENERATED ALWAYS AS (10.0 / id) " + kind, "rebuild");
+        assertChange("ALTER TABLE sale ADD third numeric(6, 2) GENERATED ALWAYS AS (10.0 / id) " + kind, "sale");
         assertChange(
                 "UPDATE sale SET id = 3 WHERE id = 1; DELETE FROM sale WHERE id = 2; INSERT INTO sale VALUES (4, NULL)");
         assertThat(feed.getRows("sale")).contains("3|a|3.33");

@@ -46,7 +46,12 @@ final class RecordingSink implements ChangeSink {
     }
 
     @Override
-    public synchronized void updateDefinition(Definition newDefinition) {
+    public synchronized void changeDefinition(Definition newDefinition) {
+        definition = newDefinition;
+    }
+
+    @Override
+    public synchronized void updateIndexes(Definition newDefinition) {
         definition = newDefinition;
     }
 

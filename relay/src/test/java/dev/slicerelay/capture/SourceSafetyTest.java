@@ -51,7 +51,8 @@ class SourceSafetyTest {
     @Test
     void suspendedRebuildReleasesItsLocksToNextMigrationStep() {
         try (TestFeed feed = TestFeed.start(database)) {
-            executeDuringCopy(feed, "ALTER TABLE item ADD size integer", "ALTER TABLE price ADD tax integer DEFAULT 7");
+            executeDuringCopy(
+                    feed, "ALTER TABLE item ALTER id TYPE bigint", "ALTER TABLE price ADD tax integer DEFAULT 7");
             feed.assertCopies("rebuild", "rebuild");
             assertThat(feed.getRows("price")).containsExactly("1|1|7");
         }
@@ -64,6 +65,24 @@ class SourceSafetyTest {
             feed.assertCopies("item", "price");
             executeDuringCopy(feed, "VACUUM FULL item", "TRUNCATE item; INSERT INTO item VALUES (2, 'b')");
             feed.assertExact();
+        }
+    }
+
+    @Test
+    void interruptedCopyOfOneTableIsRepeatedWithoutRebuild() throws SQLException {
+        try (TestFeed feed = TestFeed.start(database);
+                Connection blocker = database.connect()) {
+            feed.stopFeed();
+            database.execute("TRUNCATE item; INSERT INTO item VALUES (2, 'b'); UPDATE price SET amount = 2");
+            // The planner of the copy's query waits for the lock on the index.
+            Sql.executeScript(blocker, "BEGIN; REINDEX INDEX item_pkey");
+            feed.resumeFeed();
+            TestFeed.waitUntil(() -> !database.queryRows("""
+                SELECT pg_cancel_backend(pid) FROM pg_stat_activity
+                WHERE datname = current_database() AND wait_event_type = 'Lock' AND query LIKE 'COPY%item%'""").isEmpty());
+            feed.awaitBlockedReason();
+            Sql.executeScript(blocker, "ROLLBACK");
+            feed.assertCopies("item");
         }
     }
 
@@ -117,7 +136,7 @@ class SourceSafetyTest {
                 Connection writer = database.connect()) {
             Sql.executeScript(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
             database.execute("ALTER TABLE price ALTER gross SET EXPRESSION AS (amount * 3)");
-            feed.assertCopies("rebuild");
+            feed.assertCopies("price");
             Sql.executeScript(writer, "INSERT INTO price VALUES (2, 10); COMMIT");
             feed.assertExact();
         }

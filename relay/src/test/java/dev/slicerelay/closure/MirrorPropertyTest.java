@@ -50,7 +50,14 @@ class MirrorPropertyTest {
         }
         Map<RowKey, byte[]> savedRows;
         Position savedPosition;
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+        // A definition's id does not depend on the order of its rules.
+        Definition reordered = new Definition(
+                definition.id(),
+                definition.schema(),
+                0,
+                true,
+                definition.rules().reversed());
+        try (Mirror mirror = Mirror.open(directory, reordered).orElseThrow()) {
             runBatches(random, database, mirror, 15);
             savedRows = database.copyRows();
             CompletableFuture<Position> checkpoint = mirror.startCheckpoint();

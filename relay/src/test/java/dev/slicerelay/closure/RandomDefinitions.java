@@ -108,10 +108,18 @@ public final class RandomDefinitions {
         return rules;
     }
 
+    /** Returns {@code rules} with one predicate added, removed or replaced. */
+    public static List<Rule> changeFilter(RandomGenerator random, List<Rule> rules) {
+        List<Rule> changed = new ArrayList<>(rules);
+        Rule rule = changed.remove(random.nextInt(rules.size()));
+        Rule.Filter filter = random.nextInt(3) == 0 ? null : createFilter(random.nextInt(1, 4));
+        changed.add(new Rule(rule.table(), rule.selector(), filter, rule.line()));
+        return changed;
+    }
+
     private static Rule.Filter createFilter(int minimum) {
-        return new Rule.Filter(
-                "\"c" + FLAG_COLUMN + "\" >= " + minimum,
-                row -> !row.isNull(FLAG_COLUMN) && row.getLong(FLAG_COLUMN) >= minimum);
+        String sql = "\"c" + FLAG_COLUMN + "\" >= " + minimum;
+        return new Rule.Filter(sql, sql, row -> !row.isNull(FLAG_COLUMN) && row.getLong(FLAG_COLUMN) >= minimum);
     }
 
     private static List<Integer> addColumns(List<Column> columns, List<ValueKind> kinds, boolean notNull) {

@@ -54,7 +54,7 @@ final class FaultInjector {
             crashOffice(office);
             office.database.resetPosition();
         });
-        addFault(1, "definition change", (_, _) -> source.changeDefinition());
+        addFault(4, "definition change", (_, _) -> source.changeDefinition());
         addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
         addFault(1, "source restart", (_, _) -> source.startEpoch());
         addFault(1, "source restore", (_, _) -> {

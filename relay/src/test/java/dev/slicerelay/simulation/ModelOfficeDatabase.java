@@ -3,40 +3,77 @@ package dev.slicerelay.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.RowKey;
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An office database in memory, which refuses no row and passes each commit to a {@link PromiseChecker}. */
 final class ModelOfficeDatabase implements OfficeDatabase {
     private final Environment environment;
     private final PromiseChecker checker;
+    private final Schema initialSchema;
     private final List<OfficeState> backups = new ArrayList<>(List.of(OfficeState.EMPTY));
     private OfficeState state = OfficeState.EMPTY;
     private boolean isAuditRequested;
     private boolean wasEverEdited;
 
-    ModelOfficeDatabase(Environment environment, PromiseChecker checker) {
+    ModelOfficeDatabase(Environment environment, PromiseChecker checker, Schema initialSchema) {
+        this.initialSchema = initialSchema;
         this.environment = environment;
         this.checker = checker;
     }
 
     OfficeState getState() {
         return state;
+    }
+
+    /** Returns the schema of the stored rows, which may predate the first delivery. */
+    Schema getLocalSchema() {
+        return Objects.requireNonNullElse(state.schema(), initialSchema);
+    }
+
+    /** Keeps the values of each column whose name and kind stay, as an office does even if the source has replaced it. */
+    static Map<RowKey, byte[]> migrateRows(Map<RowKey, byte[]> rows, Schema from, Schema to) {
+        Map<RowKey, byte[]> migrated = new LinkedHashMap<>(rows);
+        if (!from.equals(to)) {
+            migrated.replaceAll((key, image) -> migrateImage(
+                    image,
+                    from.getTable(key.table()).columns(),
+                    to.getTable(key.table()).columns()));
+        }
+        return migrated;
+    }
+
+    private static byte[] migrateImage(byte[] image, List<Column> from, List<Column> to) {
+        Row row = new RowReader(from).wrap(image);
+        RowWriter writer = new RowWriter(to.size());
+        for (Column column : to) {
+            IntStream.range(0, from.size())
+                    .filter(index -> from.get(index).name().equals(column.name())
+                            && from.get(index).kind() == column.kind())
+                    .findFirst()
+                    .ifPresentOrElse(index -> writer.addValue(row, index), writer::addNull);
+        }
+        return writer.finishRow();
     }
 
     boolean wasEverEdited() {
@@ -103,7 +140,7 @@ final class ModelOfficeDatabase implements OfficeDatabase {
         }
         List<RowChange> changes = new ArrayList<>();
         chunks.forEach(chunk -> changes.addAll(RowChange.decodeChunk(schema, chunk)));
-        Map<RowKey, byte[]> rows = new LinkedHashMap<>(state.rows());
+        Map<RowKey, byte[]> rows = migrateRows(state.rows(), getLocalSchema(), schema);
         changes.forEach(change -> rows.compute(change.key(), (_, oldImage) -> change.applyTo(schema, oldImage)));
         Set<RowKey> editedKeys = checker.checkDelivery(state, changes, to.get(), rows);
         state = new OfficeState(to.get(), schema, rows, editedKeys);
@@ -127,16 +164,24 @@ final class ModelOfficeDatabase implements OfficeDatabase {
 
     @Override
     public OfficeDatabase.Inspection openInspection(Schema schema) {
+        ReadSnapshot snapshot = new ReadSnapshot(
+                schema,
+                migrateRows(state.rows(), getLocalSchema(), schema),
+                new BitSet(),
+                isAuditRequested ? this::requestAudit : () -> {});
         isAuditRequested = false;
-        return new ReadSnapshot(schema, state.rows());
+        return snapshot;
     }
 
     @Override
     public void close() {}
 
-    private record ReadSnapshot(Schema schema, Map<RowKey, byte[]> rows) implements OfficeDatabase.Inspection {
+    private record ReadSnapshot(
+            Schema schema, Map<RowKey, byte[]> rows, BitSet scannedTables, Runnable restoreAuditRequest)
+            implements OfficeDatabase.Inspection {
         @Override
         public void scanTable(int table, Consumer<Row> consumer) {
+            scannedTables.set(table);
             RowReader reader = new RowReader(schema.getTable(table).columns());
             rows.forEach((key, image) -> {
                 if (key.table() == table) {
@@ -146,6 +191,10 @@ final class ModelOfficeDatabase implements OfficeDatabase {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            if (scannedTables.cardinality() < schema.tables().size()) {
+                restoreAuditRequest.run();
+            }
+        }
     }
 }

@@ -3,8 +3,10 @@ package dev.slicerelay.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.History;
+import dev.slicerelay.closure.DerivedColumns;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
+import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -30,15 +32,27 @@ final class ModelSource {
     private final List<SourceState> presentStates = new ArrayList<>();
 
     private final Map<Position, SourceState> statesByPosition = new HashMap<>();
+    private final Map<Position, Map<RowKey, byte[]>> baseRowsByPosition = new HashMap<>();
+    private final Map<Long, Variant> variantsById = new HashMap<>();
+    private Variant variant;
     private Definition definition;
     private History history = new History(Map.of(), 0);
     private long epoch;
     private long prunedHorizon;
 
+    /** The parts of a definition. {@code database} has the columns of {@code base}. */
+    private record Variant(Definition base, DerivedColumns columns) {
+        byte[] extendImage(RowKey key, byte[] image) {
+            return columns.extendImage(base.schema(), key.table(), image);
+        }
+    }
+
     ModelSource(Environment environment, int maxOffices, int maxRows) {
         this.environment = environment;
         officeTogglePercent = environment.chooseInt(0, 3, 10, 100);
         definition = RandomDefinitions.createDefinition(environment.random);
+        variant = new Variant(definition, DerivedColumns.NONE);
+        variantsById.put(definition.id(), variant);
         database = new RandomDatabase(
                 environment.random, definition, maxOffices, maxRows, environment.random.nextBoolean());
         startEpoch();
@@ -66,7 +80,8 @@ final class ModelSource {
     List<SourceState> readJournal(Position position) {
         boolean isCovered = history.containsPosition(position)
                 && position.horizon() >= prunedHorizon
-                && getState(position).definition.id() == definition.id();
+                && (getState(position).definition.id() == definition.id()
+                        || getState(position).definition.hasSameGraph(definition));
         return isCovered ? presentStates.subList((int) position.horizon(), presentStates.size()) : null;
     }
 
@@ -78,12 +93,18 @@ final class ModelSource {
         prunedHorizon = getHead().position.horizon();
     }
 
-    /** Replaces the rules, or renames a table. */
+    /** Replaces the rules or one predicate, changes a column, or renames a table. */
     void changeDefinition() {
-        Schema schema = definition.schema();
-        List<Rule> rules = definition.rules();
-        if (environment.random.nextBoolean()) {
+        Schema schema = variant.base().schema();
+        List<Rule> rules = variant.base().rules();
+        DerivedColumns columns = variant.columns();
+        int choice = environment.random.nextInt(8);
+        if (choice == 0) {
             rules = RandomDefinitions.createRules(environment.random, schema);
+        } else if (choice < 3) {
+            rules = RandomDefinitions.changeFilter(environment.random, rules);
+        } else if (choice < 7) {
+            columns = columns.changeColumn(environment.random, schema.tables().size());
         } else {
             List<Table> tables = new ArrayList<>(schema.tables());
             Table last = tables.removeLast();
@@ -97,7 +118,9 @@ final class ModelSource {
                     last.indexes()));
             schema = new Schema(schema.catalogId(), tables, schema.foreignKeys());
         }
-        definition = new Definition(environment.random.nextLong(), schema, 0, true, rules);
+        variant = new Variant(new Definition(environment.random.nextLong(), schema, 0, true, rules), columns);
+        definition = columns.extendDefinition(variant.base());
+        variantsById.put(definition.id(), variant);
         commitTransaction(environment.random.nextInt(3));
     }
 
@@ -114,7 +137,8 @@ final class ModelSource {
         int keptCount = Math.max(1, presentStates.size() - environment.random.nextInt(20));
         presentStates.subList(keptCount, presentStates.size()).clear();
         definition = getHead().definition;
-        database.restoreRows(getHead().rows);
+        variant = requireNonNull(variantsById.get(definition.id()));
+        database.restoreRows(requireNonNull(baseRowsByPosition.get(getHead().position)));
         prunedHorizon = Math.min(prunedHorizon, keptCount);
         startEpoch();
         commitTransaction(1);
@@ -126,8 +150,16 @@ final class ModelSource {
 
     private void appendHorizon(List<RandomDatabase.Write> writes) {
         Position position = new Position(epoch, presentStates.size() + 1L, getMicros());
-        SourceState state = new SourceState(
-                presentStates.isEmpty() ? null : getHead(), position, definition, database.copyRows(), writes);
+        baseRowsByPosition.put(position, database.copyRows());
+        Map<RowKey, byte[]> rows = database.copyRows();
+        rows.replaceAll(variant::extendImage);
+        List<RandomDatabase.Write> extendedWrites = writes.stream()
+                .map(write -> write.image() == null
+                        ? write
+                        : new RandomDatabase.Write(write.key(), variant.extendImage(write.key(), write.image())))
+                .toList();
+        SourceState state =
+                new SourceState(presentStates.isEmpty() ? null : getHead(), position, definition, rows, extendedWrites);
         issuedStates.add(state);
         presentStates.add(state);
         statesByPosition.put(position, state);

@@ -1,9 +1,12 @@
 package dev.slicerelay.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.closure.ReferenceEvaluator;
 import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.util.Arrays;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what one office receives and commits against the states that the source really had. */
 final class PromiseChecker {
@@ -27,6 +31,7 @@ final class PromiseChecker {
     private int connectionStateIndex;
 
     private boolean isResumable;
+    private @Nullable Schema connectionSchema;
 
     PromiseChecker(Environment environment, ModelSource source, String officeId) {
         this.environment = environment;
@@ -45,12 +50,17 @@ final class PromiseChecker {
 
     /** P6: no value, and no key that the office does not know, is from outside a slice as new as the connection. */
     void checkMessage(OfficeState state, Message message) {
-        if (message instanceof Message.Begin begin) {
+        if (message instanceof Message.Welcome welcome) {
+            connectionSchema = welcome.schema() == null ? state.schema() : welcome.schema();
+        } else if (message instanceof Message.Commit commit) {
+            requirePromise(
+                    source.getState(commit.to()).definition.schema().equals(connectionSchema),
+                    () -> "P2: the schema of the connection is not that of " + commit.to());
+        } else if (message instanceof Message.Begin begin) {
             isResumable = begin.transferId() != 0;
             environment.recordCoverageIf(begin.firstChunkIndex() > 0, CoveragePoint.RESUMED_TRANSFER);
         } else if (message instanceof Message.Chunk chunk) {
-            for (RowChange change :
-                    RowChange.decodeChunk(source.getHead().definition.schema(), chunk)) {
+            for (RowChange change : RowChange.decodeChunk(requireNonNull(connectionSchema), chunk)) {
                 RowKey key = change.key();
                 environment.traceEvent(
                         key.hashCode(), () -> "office " + officeId + " receives " + change.operation() + " " + key);

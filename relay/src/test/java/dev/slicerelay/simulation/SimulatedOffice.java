@@ -51,7 +51,8 @@ final class SimulatedOffice implements OfficeSession.Listener {
         this.id = id;
         this.spoolDirectory = spoolDirectory;
         checker = new PromiseChecker(environment, source, id);
-        database = new ModelOfficeDatabase(environment, checker);
+        database = new ModelOfficeDatabase(
+                environment, checker, source.getHead().definition.schema());
         spoolMemoryBytes = environment.chooseInt(1000, 1 << 20, 1 << 20);
         chunkDropPercent = environment.chooseInt(0, 1, 10);
         relay = environment.chooseElement(relays);
@@ -108,7 +109,9 @@ final class SimulatedOffice implements OfficeSession.Listener {
     /** Deletes a row, or writes any version of any row that the source has had. */
     void editRandomRow() {
         OfficeState state = database.getState();
-        Map<RowKey, byte[]> sourceRows = environment.chooseElement(source.getIssuedStates()).rows;
+        SourceState sourceState = environment.chooseElement(source.getIssuedStates());
+        Map<RowKey, byte[]> sourceRows = ModelOfficeDatabase.migrateRows(
+                sourceState.rows, sourceState.definition.schema(), database.getLocalSchema());
         List<RowKey> keys = List.copyOf((environment.random.nextBoolean() ? state.rows() : sourceRows).keySet());
         if (!keys.isEmpty()) {
             RowKey key = environment.chooseElement(keys);
@@ -179,6 +182,11 @@ final class SimulatedOffice implements OfficeSession.Listener {
             environment.recordCoverageIf(
                     request.query().scopes().stream().anyMatch(scope -> scope.depth() > 0),
                     CoveragePoint.INVENTORY_BUCKET_SPLIT);
+            environment.recordCoverageIf(
+                    request.query().scopes().getFirst().splitBits() == 0
+                            && request.query().scopes().size()
+                                    < database.getLocalSchema().tables().size(),
+                    CoveragePoint.PARTIAL_RECONCILIATION);
         }
     }
 

@@ -11,13 +11,16 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.relay.Replica;
+import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** The production {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
 final class SimulatedRelay {
@@ -132,8 +135,16 @@ final class SimulatedRelay {
             List<SourceState> pending = source.readJournal(position);
             if (pending == null) {
                 rebuildStore();
+            } else if (pending.stream()
+                    .anyMatch(state -> state.definition.id()
+                            != source.getState(position).definition.id())) {
+                applyPinnedBatch(pending, new BitSet());
+                writeCheckpoint();
             } else if (pending.size() > 1 && environment.shouldInjectFault(10)) {
-                recopyTable(pending);
+                BitSet copiedTables = new BitSet();
+                copiedTables.set(environment.random.nextInt(
+                        source.getHead().definition.schema().tables().size()));
+                applyPinnedBatch(pending, copiedTables);
             } else {
                 boolean isLagging = !pending.isEmpty() && environment.shouldInjectFault(20);
                 for (SourceState state : isLagging ? pending.subList(0, pending.size() / 2) : pending) {
@@ -164,15 +175,30 @@ final class SimulatedRelay {
         writeCheckpoint();
     }
 
-    /** Applies several horizons as one batch, as the feed does when it copies a table again. */
-    private void recopyTable(List<SourceState> states) {
+    /** Applies several horizons as one batch, as the feed does when it copies a table again or the definition changes. */
+    private void applyPinnedBatch(List<SourceState> states, BitSet copiedTables) {
         SourceState last = states.getLast();
-        int table = environment.random.nextInt(last.definition.schema().tables().size());
-        states.forEach(state -> applyWrites(state.writes));
-        instance.replica().replaceTable(table);
+        Definition previous = source.getState(position).definition;
+        for (SourceState state : states) {
+            IntStream.range(0, previous.schema().tables().size())
+                    .filter(table -> !state.definition
+                            .schema()
+                            .getTable(table)
+                            .hasSameLayout(previous.schema().getTable(table)))
+                    .forEach(copiedTables::set);
+        }
+        if (last.definition.id() != previous.id()) {
+            instance.replica().changeDefinition(last.definition);
+            environment.recordCoverage(CoveragePoint.DEFINITION_CHANGE_WITHOUT_REBUILD);
+        }
+        applyWrites(states.stream()
+                .flatMap(state -> state.writes.stream())
+                .filter(write -> !copiedTables.get(write.key().table()))
+                .toList());
+        copiedTables.stream().forEach(instance.replica()::replaceTable);
         last.rows.forEach((key, image) -> {
-            if (key.table() == table) {
-                instance.replica().upsertRow(table, image);
+            if (copiedTables.get(key.table())) {
+                instance.replica().upsertRow(key.table(), image);
             }
         });
         commitState(last);

@@ -29,6 +29,8 @@ final class OperationSequence {
     private static final String CHANGED_RULES =
             String.format(Locale.ROOT, RULES_TEMPLATE, ", where: \"is_closed = false\"");
 
+    private static final String FINAL_RULES = CHANGED_RULES + "  - {table: branch, all_offices: true}\n";
+
     private final LocalCluster cluster;
     private final Function<String, Database> createOfficeDatabase;
     private final Map<String, Double> secondsByOperation = new LinkedHashMap<>();
@@ -54,6 +56,10 @@ final class OperationSequence {
         Path rulesFile = FileTrees.writeText(cluster.getDirectory().resolve("changed-rules.yaml"), CHANGED_RULES);
         measureCommand("plan", "--rules", rulesFile.toString());
         measureUntilCurrent("rule change", () -> cluster.installRules(CHANGED_RULES));
+        measureUntilCurrent("new rule", () -> cluster.installRules(FINAL_RULES));
+        measureMigration("column rename", "ALTER TABLE line RENAME amount TO total");
+        measureMigration("column in a small table", "ALTER TABLE account ADD tier integer DEFAULT 1");
+        measureMigration("column in the largest table", "ALTER TABLE line ADD note text");
         verifyOffices();
         return secondsByOperation;
     }
@@ -77,13 +83,17 @@ final class OperationSequence {
     }
 
     private void verifyOffices() throws Exception {
-        SliceOracle oracle = new SliceOracle(cluster.getSource(), CHANGED_RULES);
+        SliceOracle oracle = new SliceOracle(cluster.getSource(), FINAL_RULES);
         List<String> failures = new ArrayList<>(cluster.findUnexpectedExits());
         Parallel.map(cluster.getOffices(), Parallel.CORE_COUNT, oracle::findDifferences)
                 .forEach(failures::addAll);
         if (!failures.isEmpty()) {
             throw new IllegalStateException("verification failed:\n" + String.join("\n", failures));
         }
+    }
+
+    private void measureMigration(String operation, String sql) throws Exception {
+        measureUntilCurrent(operation, () -> cluster.getSource().execute(sql));
     }
 
     private void measureCommand(String... arguments) throws Exception {

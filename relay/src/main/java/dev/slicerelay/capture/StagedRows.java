@@ -1,0 +1,48 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows of a table copy, kept from the sink until the copy is complete. A copy that DDL or a lost connection ends is
+ * therefore repeated, whereas an interrupted batch would need a rebuild. Not thread-safe.
+ */
+final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
+    private static final int MAX_HEAP_BYTES = 16 << 20;
+
+    private final SpillBuffer storage;
+    private final Runnable cancellationCheck;
+    private final List<Block> blocks = new ArrayList<>();
+
+    private record Block(int table, SpillBuffer.Handle images) {}
+
+    StagedRows(Path spillDirectory, Runnable cancellationCheck) {
+        storage = new SpillBuffer(spillDirectory, MAX_HEAP_BYTES);
+        this.cancellationCheck = cancellationCheck;
+    }
+
+    @Override
+    public void acceptRows(int table, List<byte[]> images) {
+        cancellationCheck.run();
+        ByteWriter output = new ByteWriter();
+        output.writeList(images, output::writeBytes);
+        blocks.add(new Block(table, storage.writeBytes(output.toByteArray())));
+    }
+
+    void emitRows(ChangeSink sink) {
+        for (Block block : blocks) {
+            cancellationCheck.run();
+            ByteReader input = new ByteReader(storage.readBytes(block.images()));
+            input.readList(input::readBytes).forEach(image -> sink.upsertRow(block.table(), image));
+        }
+    }
+
+    @Override
+    public void close() {
+        storage.close();
+    }
+}
