@@ -236,7 +236,7 @@ public final class Ledger {
     }
 
     public PlanBuilder createPlanBuilder() {
-        return new PlanBuilder(directory, options);
+        return new PlanBuilder(directory, options, getSchema(), getImages());
     }
 
     /** Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it. */

@@ -17,7 +17,11 @@ public final class Plan implements AutoCloseable {
     private final SpillBuffer storage;
     private final Runnable releaseImages;
 
-    record StoredGroup(int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data) {}
+    record StoredGroup(int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data) {
+        RowGroup readGroup(SpillBuffer storage) {
+            return new RowGroup(table, operation, byKey, rowCount, ByteBuffer.wrap(storage.readBytes(data)));
+        }
+    }
 
     Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, Runnable releaseImages) {
         this.target = target;
@@ -49,13 +53,7 @@ public final class Plan implements AutoCloseable {
     }
 
     public RowGroup readGroup(int index) {
-        StoredGroup group = groups.get(index);
-        return new RowGroup(
-                group.table(),
-                group.operation(),
-                group.byKey(),
-                group.rowCount(),
-                ByteBuffer.wrap(storage.readBytes(group.data())));
+        return groups.get(index).readGroup(storage);
     }
 
     @Override

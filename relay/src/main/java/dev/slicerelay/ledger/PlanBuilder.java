@@ -2,7 +2,9 @@ package dev.slicerelay.ledger;
 
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -10,37 +12,45 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a difference, in any order, into a {@link Plan}.
  *
  * <p>A group ends only where the row id crosses a multiple of {@code groupRowCount}. The groups of two offices that receive
- * the same run of rows therefore align after the first, and can share their encoded chunks.
+ * the same run of rows therefore align after the first, and can share their encoded chunks. Where many rows of one table and
+ * operation are far from key order, a {@link KeySorter} regroups them.
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
+    private final Path spillDirectory;
+    private final Schema schema;
+    private final RowImages images;
+    private final int heapBytes;
     private final int groupRowCount;
     private final SpillBuffer storage;
     private final Int2ObjectOpenHashMap<OpenGroup> openGroups = new Int2ObjectOpenHashMap<>();
-    private final List<Plan.StoredGroup> groups = new ArrayList<>();
+
     private @Nullable OpenGroup lastGroup;
     private boolean built;
 
-    PlanBuilder(Path spillDirectory, LedgerOptions options) {
+    PlanBuilder(Path spillDirectory, LedgerOptions options, Schema schema, RowImages images) {
+        this.spillDirectory = spillDirectory;
+        this.schema = schema;
+        this.images = images;
+        heapBytes = options.planHeapBytes();
         groupRowCount = options.groupRowCount();
-        storage = new SpillBuffer(spillDirectory, options.planHeapBytes());
+        storage = new SpillBuffer(spillDirectory, heapBytes);
     }
 
     @Override
     public void insertRow(int table, int row, long address) {
-        getGroup(table, Operation.INSERT, false).addAddress(row, address);
+        getGroup(table, Operation.INSERT, false).addAddress(row, address, RowImages.ABSENT);
     }
 
     @Override
     public void updateRow(int table, int row, long oldAddress, long newAddress) {
-        OpenGroup group = getGroup(table, Operation.UPDATE, false);
-        group.addAddress(row, newAddress);
-        group.data.writeVarint(oldAddress);
+        getGroup(table, Operation.UPDATE, false).addAddress(row, newAddress, oldAddress);
     }
 
     @Override
@@ -60,7 +70,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         if (oldAddress == RowImages.ABSENT) {
             insertRow(table, row, newAddress);
         } else if (newAddress == RowImages.ABSENT) {
-            getGroup(table, Operation.DELETE, false).addAddress(row, oldAddress);
+            getGroup(table, Operation.DELETE, false).addAddress(row, oldAddress, RowImages.ABSENT);
         } else {
             updateRow(table, row, oldAddress, newAddress);
         }
@@ -72,7 +82,14 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     }
 
     Plan buildPlan(Position target, int slot, BatchWindow.Pin pin) {
-        openGroups.values().forEach(OpenGroup::storeRows);
+        List<Plan.StoredGroup> groups = new ArrayList<>();
+        for (OpenGroup group : openGroups.values()) {
+            group.storeRows();
+            if (group.stored.size() > 2) {
+                sortIfScattered(group);
+            }
+            groups.addAll(group.stored);
+        }
         groups.sort(Comparator.comparingInt(PlanBuilder::getDeliveryOrder));
         built = true;
         return new Plan(target, slot, groups, storage, pin.retainImages());
@@ -82,6 +99,19 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     public void close() {
         if (!built) {
             storage.close();
+        }
+    }
+
+    private void sortIfScattered(OpenGroup group) {
+        List<Plan.StoredGroup> unsorted = List.copyOf(group.stored);
+        IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup(storage);
+        KeySorter sorter = new KeySorter(schema.getTable(group.table), images);
+        if (!sorter.isMostlyOrdered(unsorted.size(), reader)) {
+            group.stored.clear();
+            try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
+                sorter.sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
+            }
+            group.storeRows();
         }
     }
 
@@ -110,6 +140,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         final Operation operation;
         final boolean byKey;
         final ByteWriter data = new ByteWriter();
+        final List<Plan.StoredGroup> stored = new ArrayList<>(1);
         int rowCount;
         int lastRow;
         long lastAddress;
@@ -120,11 +151,24 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
             this.byKey = byKey;
         }
 
-        void addAddress(int row, long address) {
+        /** Row ids no longer ascend, so the addresses decide where groups may end. */
+        void addSortedRow(RowGroup.Reference row) {
+            if (row.key() != null) {
+                deleteKey(table, row.key());
+                return;
+            }
+            boolean isBoundary = Hashing.addLong(0, row.address()) % Math.ceilDiv(groupRowCount, 8) == 0;
+            addAddress(isBoundary ? lastRow ^ groupRowCount : lastRow, row.address(), row.oldAddress());
+        }
+
+        void addAddress(int row, long address, long oldAddress) {
             if (2 * rowCount >= groupRowCount && (row ^ lastRow) >= groupRowCount) {
                 storeRows();
             }
             data.writeSigned(address - lastAddress);
+            if (operation == Operation.UPDATE) {
+                data.writeVarint(oldAddress);
+            }
             lastAddress = address;
             lastRow = row;
             rowCount++;
@@ -132,7 +176,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
         void storeRows() {
             if (rowCount > 0) {
-                groups.add(new Plan.StoredGroup(
+                stored.add(new Plan.StoredGroup(
                         table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray())));
                 data.clear();
                 rowCount = 0;

@@ -28,6 +28,27 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
      */
     public record Entry(byte[] image, byte @Nullable [] oldImage) {}
 
+    /** A row as {@code data} names it: by {@code key} with no address, or else by address. */
+    record Reference(byte @Nullable [] key, long address, long oldAddress) {}
+
+    /** Returns the row at {@code firstRow} and every {@code stride}th one after it. */
+    List<Reference> readReferences(int firstRow, int stride) {
+        ByteReader input = new ByteReader(data.array());
+        List<Reference> references = new ArrayList<>(Math.ceilDiv(rowCount, stride));
+        long address = RowImages.ABSENT;
+        int nextRow = firstRow;
+        for (int row = 0; nextRow < rowCount; row++) {
+            byte[] key = byKey ? input.readBytes() : null;
+            address += byKey ? 0 : input.readSigned();
+            long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+            if (row == nextRow) {
+                references.add(new Reference(key, address, oldAddress));
+                nextRow += stride;
+            }
+        }
+        return references;
+    }
+
     /** Returns the stored size of the versions that {@link #readEntries} reads for the row at {@code rowIndex}. */
     public int getStoredBytes(RowImages images, int rowIndex) {
         if (byKey) {
@@ -55,27 +76,22 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
     public List<Entry> readEntries(Schema schema, RowImages images, int firstRow, int maxBytes) {
         Table definition = schema.getTable(table);
         RowReader reader = new RowReader(definition.columns());
-        ByteReader input = new ByteReader(data.array());
-        int endRow = Math.min(rowCount, firstRow + ChunkCodec.MAX_ROW_COUNT);
-        List<Entry> entries = new ArrayList<>(endRow - firstRow);
-        long address = RowImages.ABSENT;
+        List<Entry> entries = new ArrayList<>(rowCount - firstRow);
         long byteCount = 0;
-        for (int row = 0; row < endRow && byteCount < maxBytes; row++) {
-            byte[] key = byKey ? input.readBytes() : null;
-            address += byKey ? 0 : input.readSigned();
-            long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
-            if (row > firstRow && !byKey && sumStoredBytes(images, address, oldAddress) > maxBytes) {
+        for (Reference row : readReferences(firstRow, 1)) {
+            if (!entries.isEmpty() && !byKey && sumStoredBytes(images, row.address(), row.oldAddress()) > maxBytes) {
                 break;
             }
-            if (row >= firstRow) {
-                byte[] image = key != null ? key : images.readImage(address);
-                if (operation == Operation.DELETE && !byKey) {
-                    image = RowWriter.encodeKey(definition, reader.wrap(image));
-                }
+            byte[] image = row.key() != null ? row.key() : images.readImage(row.address());
+            if (operation == Operation.DELETE && !byKey) {
+                image = RowWriter.encodeKey(definition, reader.wrap(image));
+            }
 
-                byte[] oldImage = oldAddress == RowImages.ABSENT ? null : images.readImage(oldAddress);
-                entries.add(new Entry(image, oldImage));
-                byteCount += (long) image.length + (oldImage == null ? 0 : oldImage.length);
+            byte[] oldImage = row.oldAddress() == RowImages.ABSENT ? null : images.readImage(row.oldAddress());
+            entries.add(new Entry(image, oldImage));
+            byteCount += (long) image.length + (oldImage == null ? 0 : oldImage.length);
+            if (byteCount >= maxBytes || entries.size() == ChunkCodec.MAX_ROW_COUNT) {
+                break;
             }
         }
         return entries;

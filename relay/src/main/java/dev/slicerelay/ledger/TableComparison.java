@@ -94,7 +94,7 @@ final class TableComparison {
         remoteRowCount = answer.readInt(Integer.MAX_VALUE);
         long remoteDigest = answer.readFixedLong() + remoteRowCount;
         if (remoteRowCount == 0) {
-            SortedInserts.insertTable(view, tableIndex, sink);
+            view.scanRows(tableIndex, -1, (row, address) -> sink.insertRow(tableIndex, row, address));
             return;
         }
         int leafCount =

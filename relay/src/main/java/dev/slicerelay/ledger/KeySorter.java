@@ -1,0 +1,178 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.store.RowImages;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Sorts the rows of one table and operation by primary key, in bounded memory.
+ *
+ * <p>A plan collects rows in storage order, which is unrelated to key order for random keys, reused row ids and batches that
+ * capture has partitioned by hash. Each row then costs the office a page read and a page write, which is several times the
+ * cost of a row in key order. The order affects only speed, so long keys are truncated and collations are ignored.
+ */
+final class KeySorter {
+    private static final int MIN_SAMPLE_COUNT = 128;
+    private static final double MIN_ADJACENT_FRACTION = 0.75;
+    private static final int GROUPS_PER_RUN = 32;
+    private static final int BLOCK_BYTES = 16 * 1024;
+    private static final int MAX_VALUE_BYTES = 48;
+
+    private final RowImages images;
+    private final RowReader imageReader;
+    private final RowReader keyReader;
+    private final int[] keyColumns;
+    private final ByteBuffer sortKey;
+
+    /** A row of a group. Its sort key is {@code prefix} followed by {@code suffix}, both unsigned. */
+    record SortedRow(long prefix, byte[] suffix, RowGroup.Reference reference) implements Comparable<SortedRow> {
+        @Override
+        public int compareTo(SortedRow other) {
+            return prefix == other.prefix
+                    ? Arrays.compareUnsigned(suffix, other.suffix)
+                    : Long.compareUnsigned(prefix, other.prefix);
+        }
+    }
+
+    KeySorter(Table table, RowImages images) {
+        this.images = images;
+        imageReader = new RowReader(table.columns());
+        keyReader = RowReader.forKeys(table);
+        keyColumns = table.keyColumns().stream().mapToInt(Integer::intValue).toArray();
+        sortKey = ByteBuffer.allocate(keyColumns.length * (MAX_VALUE_BYTES + 1) + Long.BYTES);
+    }
+
+    /**
+     * Returns whether most rows that are neighbors in a sample are neighbors by key as well. That also accepts ordered blocks
+     * in any sequence, as a parallel copy leaves them.
+     */
+    boolean isMostlyOrdered(int groupCount, IntFunction<RowGroup> groups) {
+        List<SortedRow> sample = new ArrayList<>();
+        int samplesPerGroup = Math.ceilDiv(MIN_SAMPLE_COUNT, groupCount);
+        for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
+            RowGroup group = groups.apply(groupIndex);
+            int stride = Math.ceilDiv(group.rowCount(), samplesPerGroup);
+            // A fixed offset could match the period of an order that passes over the key range repeatedly.
+            int offset = Math.floorMod(Hashing.addLong(0, groupIndex), stride);
+            group.readReferences(offset, stride).forEach(reference -> sample.add(readSortKey(reference)));
+        }
+        int[] order = IntStream.range(0, sample.size()).toArray();
+        IntArrays.stableSort(order, (first, second) -> sample.get(first).compareTo(sample.get(second)));
+        long adjacentCount = IntStream.range(1, order.length)
+                .filter(rank -> order[rank] == order[rank - 1] + 1)
+                .count();
+        return adjacentCount >= MIN_ADJACENT_FRACTION * (order.length - 1);
+    }
+
+    /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
+    void sortRows(
+            int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
+        PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparing(run -> run.head));
+        for (int start = 0; start < groupCount; start += GROUPS_PER_RUN) {
+            List<SortedRow> rows = new ArrayList<>();
+            for (int index = start; index < Math.min(groupCount, start + GROUPS_PER_RUN); index++) {
+                groups.apply(index).readReferences(0, 1).forEach(reference -> rows.add(readSortKey(reference)));
+            }
+            Collections.sort(rows);
+            runs.add(new Run(rows, storage));
+        }
+        for (Run run = runs.poll(); run != null; run = runs.poll()) {
+            consumer.accept(run.head.reference());
+            if (run.advanceHead()) {
+                runs.add(run);
+            }
+        }
+    }
+
+    private SortedRow readSortKey(RowGroup.Reference reference) {
+        byte[] key = reference.key();
+        Row row = key == null ? imageReader.wrap(images.readImage(reference.address())) : keyReader.wrap(key);
+        sortKey.clear().putLong(0, 0);
+        for (int position = 0; position < keyColumns.length; position++) {
+            int column = key == null ? keyColumns[position] : position;
+            if (row.isLong(column)) {
+                sortKey.putLong(row.getLong(column) ^ Long.MIN_VALUE);
+            } else {
+                sortKey.put(row.getArray(), row.getOffset(column), Math.min(MAX_VALUE_BYTES, row.getLength(column)))
+                        .put((byte) 0);
+            }
+        }
+        byte[] suffix = sortKey.position() <= Long.BYTES
+                ? ByteArrays.EMPTY_ARRAY
+                : Arrays.copyOfRange(sortKey.array(), Long.BYTES, sortKey.position());
+        return new SortedRow(sortKey.getLong(0), suffix, reference);
+    }
+
+    /** Sorted rows, of which one block at a time is in memory. */
+    private static final class Run {
+        private final SpillBuffer storage;
+        private final Queue<SpillBuffer.Handle> blocks = new ArrayDeque<>();
+        private final ByteReader input = new ByteReader(ByteArrays.EMPTY_ARRAY);
+        SortedRow head;
+
+        Run(List<SortedRow> rows, SpillBuffer storage) {
+            this.storage = storage;
+            ByteWriter block = new ByteWriter();
+            for (SortedRow row : rows) {
+                if (block.size() >= BLOCK_BYTES) {
+                    blocks.add(storage.writeBytes(block.toByteArray()));
+                    block.clear();
+                }
+                writeRow(row, block);
+            }
+            blocks.add(storage.writeBytes(block.toByteArray()));
+            head = readRow();
+        }
+
+        /** Returns false at the end. */
+        boolean advanceHead() {
+            if (!input.hasRemaining() && blocks.isEmpty()) {
+                return false;
+            }
+            head = readRow();
+            return true;
+        }
+
+        private static void writeRow(SortedRow row, ByteWriter output) {
+            RowGroup.Reference reference = row.reference();
+            output.writeFixedLong(row.prefix());
+            output.writeBytes(row.suffix());
+            output.writeVarint(reference.address());
+            output.writeVarint(reference.oldAddress());
+            if (reference.key() != null) {
+                output.writeBytes(reference.key());
+            }
+        }
+
+        private SortedRow readRow() {
+            if (!input.hasRemaining()) {
+                input.reset(storage.readBytes(blocks.remove()));
+            }
+            long prefix = input.readFixedLong();
+            byte[] suffix = input.readBytes();
+            long address = input.readVarint();
+            long oldAddress = input.readVarint();
+            byte[] key = address == RowImages.ABSENT ? input.readBytes() : null;
+            return new SortedRow(prefix, suffix, new RowGroup.Reference(key, address, oldAddress));
+        }
+    }
+}
