@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +138,7 @@ public final class Office implements AutoCloseable {
                         InstantSource.system(),
                         inspectionExecutor,
                         Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start),
-                new SessionListener());
+                new SessionListener(database));
         try (database;
                 inspectionExecutor;
                 session) {
@@ -156,6 +158,18 @@ public final class Office implements AutoCloseable {
     }
 
     private final class SessionListener implements OfficeSession.Listener {
+        /**
+         * While large deliveries queue for the machine, an acknowledgement follows the start of its delivery by at least this.
+         * The relay then merges more horizons into the next delivery, which costs less CPU for each row.
+         */
+        private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(550);
+
+        private final OfficeDatabase database;
+
+        SessionListener(OfficeDatabase database) {
+            this.database = database;
+        }
+
         @Override
         public void onApplied(AppliedDelivery delivery) {
             for (Consumer<AppliedDelivery> listener : listeners) {
@@ -167,6 +181,11 @@ public final class Office implements AutoCloseable {
                             delivery.position().horizon(),
                             e);
                 }
+            }
+            if (database.isMachineContended()) {
+                Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
+                        .abs();
+                LockSupport.parkNanos(CONTENDED_INTERVAL.minus(elapsed).toNanos());
             }
         }
 

@@ -49,6 +49,11 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Opens a read snapshot, before returning, of the office's inventory projected on {@code schema}. */
     Inspection openInspection(Schema schema);
 
+    /** Returns whether the large deliveries of offices on this machine are queuing for its cores. It affects only speed. */
+    default boolean isMachineContended() {
+        return false;
+    }
+
     @Override
     void close();
 

@@ -32,10 +32,14 @@ public final class Surrogates {
     public static boolean matchesForm(Row row, int index) {
         return row.isLong(index)
                 ? matchesForm(row.getLong(index))
-                : row.getLength(index) == BYTE_COUNT && row.getArray()[row.getOffset(index)] == MARKER;
+                : matchesForm(row.getArray(), row.getOffset(index), row.getLength(index));
     }
 
-    static boolean matchesForm(long value) {
+    public static boolean matchesForm(byte[] array, int offset, int length) {
+        return length == BYTE_COUNT && array[offset] == MARKER;
+    }
+
+    public static boolean matchesForm(long value) {
         return value >>> HASH_BITS == LONG_PREFIX;
     }
 

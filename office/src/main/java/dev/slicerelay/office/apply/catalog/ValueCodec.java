@@ -53,11 +53,6 @@ public abstract class ValueCodec {
         return isLong ? encodeLong(column, value) : encodeBytes(column, row, index);
     }
 
-    /** Returns whether {@link #encodeValue} may treat a non-NULL value as one of the {@link Surrogates}. */
-    protected static boolean mayBeSurrogate(Row row, int index) {
-        return Surrogates.matchesForm(row, index);
-    }
-
     public final @Nullable Object encodeMatch(Lookup.Match match, Row row) {
         Column column = match.valueColumn();
         if (!match.normalized() || row.isNull(match.valueIndex())) {

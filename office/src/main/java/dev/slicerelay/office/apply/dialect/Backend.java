@@ -10,6 +10,11 @@ public interface Backend extends AutoCloseable {
     /** Opens a connection in a read transaction, whose snapshot is fixed by its first query. */
     Dialect openReader() throws SQLException;
 
+    /** Implements {@code OfficeDatabase.isMachineContended}. */
+    default boolean isMachineContended() {
+        return false;
+    }
+
     @Override
     default void close() {}
 }

@@ -118,6 +118,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public boolean isMachineContended() {
+        return backend.isMachineContended();
+    }
+
+    @Override
     public void close() {
         closed = true;
         inspections.forEach(SnapshotInspection::close);

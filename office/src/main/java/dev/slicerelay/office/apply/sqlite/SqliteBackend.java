@@ -6,6 +6,7 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +33,7 @@ public final class SqliteBackend implements Backend {
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
     private final Surrogates surrogates = new Surrogates();
+    private final LoadPermit permit = new LoadPermit();
     private final Path file;
     private final FileChannel lockChannel;
 
@@ -85,7 +87,8 @@ public final class SqliteBackend implements Backend {
                     "PRAGMA wal_autocheckpoint = 0",
                     "PRAGMA journal_size_limit = " + WalCheckpointer.THRESHOLD_BYTES * 2,
                     "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
-            return new SqliteDialect(session, surrogates, new WalCheckpointer(location, session));
+            return new SqliteDialect(
+                    session, surrogates, permit, new WalCheckpointer(location, session, permit::isContended));
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
@@ -98,7 +101,12 @@ public final class SqliteBackend implements Backend {
     public Dialect openReader() throws SQLException {
         SqlSession session = SqliteSessions.openSession(
                 file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
-        return new SqliteDialect(session, surrogates, null);
+        return new SqliteDialect(session, surrogates, new LoadPermit(), null);
+    }
+
+    @Override
+    public boolean isMachineContended() {
+        return permit.isContended();
     }
 
     @Override

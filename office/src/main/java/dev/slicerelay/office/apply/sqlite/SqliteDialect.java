@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -33,12 +34,13 @@ final class SqliteDialect implements Dialect {
             Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
+    private static final int MERGED_ROWS_PER_LOOKUP = 8;
     private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
 
     private final SqlSession session;
     private final SqliteRowStatements rowStatements;
     private final @Nullable WalCheckpointer checkpointer;
-    private final LoadPermit permit = new LoadPermit();
+    private final LoadPermit permit;
     private boolean temporaryDataInMemory;
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private long dataVersion;
@@ -47,8 +49,9 @@ final class SqliteDialect implements Dialect {
 
     private record Trigger(String name, String definition) {}
 
-    SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable WalCheckpointer checkpointer)
+    SqliteDialect(SqlSession session, Surrogates surrogates, LoadPermit permit, @Nullable WalCheckpointer checkpointer)
             throws SQLException {
+        this.permit = permit;
         this.session = session;
         this.checkpointer = checkpointer;
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
@@ -118,17 +121,27 @@ final class SqliteDialect implements Dialect {
     /**
      * A merge of the two indexes eliminates the values that are identical at both ends. Only the others are looked up, with
      * the parent's affinity and collation as in SQLite's own check. The LIMIT keeps the ORDER BY that selects the merge.
+     * The merge reads the whole parent, so all values of a much smaller child are looked up.
      */
     @Override
     public boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
         List<String> columns =
                 key.childColumns().stream().map(SqlText::quoteName).toList();
+        long childCount =
+                session.queryLong("SELECT count(*) FROM " + key.child().toSql());
+        boolean merges = session.queryList(
+                        "SELECT 1 FROM " + key.parent().toSql() + " LIMIT 1 OFFSET ?",
+                        _ -> true,
+                        childCount * MERGED_ROWS_PER_LOOKUP)
+                .isEmpty();
         return session.hasRows("SELECT 1 FROM (SELECT "
                 + SqlText.joinEach(columns, ", ", column -> column + " COLLATE BINARY AS " + column)
                 + " FROM " + key.child().toSql() + " WHERE "
                 + SqlText.joinEach(columns, " AND ", column -> column + " NOTNULL")
-                + " EXCEPT SELECT " + SqlText.quoteNames(key.parentColumns()) + " FROM "
-                + key.parent().toSql()
+                + (merges
+                        ? " EXCEPT SELECT " + SqlText.quoteNames(key.parentColumns()) + " FROM "
+                                + key.parent().toSql()
+                        : "")
                 + " ORDER BY " + String.join(", ", columns) + " LIMIT -1) c WHERE NOT EXISTS (SELECT 1 FROM "
                 + key.parent().toSql() + " p WHERE " + key.formatJoin("+c") + ")");
     }

@@ -90,27 +90,49 @@ final class SqliteValueCodec extends ValueCodec {
 
     /** Binds the result of {@link #encodeValue}, with no allocation for an ordinary value. */
     void bindValue(NativeStatement statement, int parameter, Column column, Row row, int index) throws SQLException {
-        ValueKind kind = column.kind();
         if (row.isNull(index)) {
             statement.bindNull(parameter);
-        } else if (mayBeSurrogate(row, index)) {
-            statement.bindObject(parameter, encodeValue(column, row, index));
-        } else if (kind == ValueKind.INTEGER || kind == ValueKind.BOOLEAN) {
-            statement.bindLong(parameter, row.getLong(index));
-        } else if (kind == ValueKind.DECIMAL || kind == ValueKind.DOUBLE || kind == ValueKind.REAL) {
-            double number = convertNumber(column, row.getLong(index));
-            if (Double.isNaN(number)) {
-                statement.bindObject(parameter, encodeDouble(number));
-            } else {
-                statement.bindDouble(parameter, number);
-            }
-        } else if (kind.isLong()) {
-            statement.bindText(parameter, temporalText.formatValue(column, row.getLong(index)));
-        } else if (kind == ValueKind.BYTES) {
-            statement.bindBlob(parameter, copyBytes(row, index));
-        } else {
-            statement.bindText(parameter, copyBytes(row, index));
+            return;
         }
+        boolean isBound = column.kind().isLong()
+                ? tryBindLong(statement, parameter, column, row.getLong(index))
+                : tryBindBytes(statement, parameter, column, copyBytes(row, index));
+        if (!isBound) {
+            statement.bindObject(parameter, encodeValue(column, row, index));
+        }
+    }
+
+    /** Binds nothing and returns false if {@code value} may be one of the {@link Surrogates}. */
+    boolean tryBindLong(NativeStatement statement, int parameter, Column column, long value) throws SQLException {
+        if (Surrogates.matchesForm(value)) {
+            return false;
+        }
+        switch (column.kind()) {
+            case INTEGER, BOOLEAN -> statement.bindLong(parameter, value);
+            case REAL, DOUBLE, DECIMAL -> {
+                double number = convertNumber(column, value);
+                if (Double.isNaN(number)) {
+                    statement.bindObject(parameter, encodeDouble(number));
+                } else {
+                    statement.bindDouble(parameter, number);
+                }
+            }
+            default -> statement.bindText(parameter, temporalText.formatValue(column, value));
+        }
+        return true;
+    }
+
+    private static boolean tryBindBytes(NativeStatement statement, int parameter, Column column, byte[] value)
+            throws SQLException {
+        if (Surrogates.matchesForm(value, 0, value.length)) {
+            return false;
+        }
+        if (column.kind() == ValueKind.BYTES) {
+            statement.bindBlob(parameter, value);
+        } else {
+            statement.bindText(parameter, value);
+        }
+        return true;
     }
 
     /** The driver binds only whole arrays. */

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +20,10 @@ public final class WalCheckpointer implements AutoCloseable {
     /** A checkpoint is due at a WAL size between this and twice this. */
     public static final long THRESHOLD_BYTES = 16 * 1024L * 1024;
     /**
-     * The checkpoint of a large delivery starts after one to two times this delay. Offices that share a disk get such a
-     * delivery together, and the checkpoints of the first would delay the commits of the last.
+     * While large deliveries queue for the machine, a checkpoint is postponed by random steps of up to this. It would delay
+     * their commits, and so would the checkpoints of all offices at once afterwards.
      */
-    private static final long LARGE_PASS_DELAY_MILLIS = 30_000;
+    private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
 
     private static final int ROUND_COUNT = 3;
     private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
@@ -30,6 +31,7 @@ public final class WalCheckpointer implements AutoCloseable {
 
     private final String location;
     private final SqlSession writer;
+    private final BooleanSupplier isMachineContended;
     private final long thresholdFrameCount;
     private long frameCount;
     private long dueFrameCount;
@@ -38,10 +40,11 @@ public final class WalCheckpointer implements AutoCloseable {
 
     private @Nullable Pass pass;
 
-    /** A background checkpoint. */
-    private record Pass(CompletableFuture<Boolean> start, CompletableFuture<?> end) {}
+    /** A background checkpoint. Completing {@code demand} ends its postponement. */
+    private record Pass(CompletableFuture<Boolean> demand, CompletableFuture<?> end) {}
 
-    WalCheckpointer(String location, SqlSession writer) throws SQLException {
+    WalCheckpointer(String location, SqlSession writer, BooleanSupplier isMachineContended) throws SQLException {
+        this.isMachineContended = isMachineContended;
         this.location = location;
         this.writer = writer;
         thresholdFrameCount = THRESHOLD_BYTES / writer.queryLong("PRAGMA page_size");
@@ -64,16 +67,11 @@ public final class WalCheckpointer implements AutoCloseable {
             // Offices with equal write rates on one disk would otherwise checkpoint together.
             dueFrameCount = ThreadLocalRandom.current().nextLong(thresholdFrameCount, 2 * thresholdFrameCount);
         } else if (pass == null && frameCount >= dueFrameCount) {
-            CompletableFuture<Boolean> start = CompletableFuture.completedFuture(true);
-            if (isLargeCommit) {
-                long delayMillis =
-                        ThreadLocalRandom.current().nextLong(LARGE_PASS_DELAY_MILLIS, 2 * LARGE_PASS_DELAY_MILLIS);
-                start = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
-            }
+            CompletableFuture<Boolean> demand = new CompletableFuture<>();
             pass = new Pass(
-                    start,
-                    start.thenRunAsync(
-                            this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start));
+                    demand,
+                    CompletableFuture.runAsync(
+                            () -> runPass(demand), Thread.ofPlatform().daemon().name("wal-checkpoint")::start));
         }
     }
 
@@ -89,13 +87,19 @@ public final class WalCheckpointer implements AutoCloseable {
 
     private void awaitPass() {
         if (pass != null) {
-            pass.start().complete(true);
+            pass.demand().complete(true);
             pass.end().join();
             pass = null;
         }
     }
 
-    private void runPass() {
+    private void runPass(CompletableFuture<Boolean> demand) {
+        while (!demand.isDone() && isMachineContended.getAsBoolean()) {
+            long delayMillis = ThreadLocalRandom.current().nextLong(MAX_POSTPONEMENT_MILLIS);
+            demand.copy()
+                    .completeOnTimeout(false, delayMillis, TimeUnit.MILLISECONDS)
+                    .join();
+        }
         runOrWarn(() -> {
             try (SqlSession session = SqliteSessions.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
                 // Each round copies the commits made during the previous one, which leaves less for the writer.

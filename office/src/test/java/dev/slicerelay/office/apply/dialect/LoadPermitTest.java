@@ -1,7 +1,8 @@
-package dev.slicerelay.office.apply.sqlite;
+package dev.slicerelay.office.apply.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.testkit.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -19,15 +20,30 @@ class LoadPermitTest {
     void largeInsertWaitsForThePermitAndSmallOneDoesNot(@TempDir Path directory) {
         LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
         LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
-        holder.admitRows(LARGE_ROW_COUNT);
+        holder.admitWrites(LARGE_ROW_COUNT);
 
-        waiter.admitRows(1);
-        CompletableFuture<Void> admission = CompletableFuture.runAsync(() -> waiter.admitRows(LARGE_ROW_COUNT));
+        waiter.admitWrites(1);
+        CompletableFuture<Void> admission = CompletableFuture.runAsync(() -> waiter.admitWrites(LARGE_ROW_COUNT));
         assertThat(admission).failsWithin(Duration.ofMillis(300));
 
         holder.releasePermit();
         assertThat(admission).succeedsWithin(Duration.ofMinutes(1));
         waiter.releasePermit();
+    }
+
+    @Test
+    void largeDeleteSuspendsTheHolderUntilItEnds(@TempDir Path directory) {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        LoadPermit deleter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        holder.admitWrites(LARGE_ROW_COUNT);
+        deleter.admitDeletes(LARGE_ROW_COUNT);
+        assertThat(holder.isContended()).isFalse();
+        CompletableFuture<Void> nextChunk = CompletableFuture.runAsync(() -> holder.admitWrites(1));
+        assertThat(nextChunk).failsWithin(Duration.ofMillis(300));
+        Polling.waitUntil("the machine is contended", Duration.ofMinutes(1), deleter::isContended);
+        deleter.releasePermit();
+        assertThat(nextChunk).succeedsWithin(Duration.ofMinutes(1));
+        holder.releasePermit();
     }
 
     @Test
@@ -40,7 +56,7 @@ class LoadPermitTest {
                 LoadPermitTest.class.getName(),
                 directory.resolve("lock").toString());
 
-        holder.admitRows(LARGE_ROW_COUNT);
+        holder.admitWrites(LARGE_ROW_COUNT);
         assertThat(probe.start().waitFor()).isEqualTo(LOCKED_EXIT_STATUS);
         holder.releasePermit();
         assertThat(probe.start().waitFor()).isZero();
@@ -56,9 +72,9 @@ class LoadPermitTest {
     void stalledHolderDelaysOthersOnlyUntilTheTimeout(@TempDir Path directory) {
         LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
         LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofMillis(100));
-        holder.admitRows(LARGE_ROW_COUNT);
+        holder.admitWrites(LARGE_ROW_COUNT);
 
-        assertThat(CompletableFuture.runAsync(() -> waiter.admitRows(LARGE_ROW_COUNT)))
+        assertThat(CompletableFuture.runAsync(() -> waiter.admitWrites(LARGE_ROW_COUNT)))
                 .succeedsWithin(Duration.ofMinutes(1));
 
         holder.releasePermit();
