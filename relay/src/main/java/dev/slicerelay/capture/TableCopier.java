@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Copies relations at a pinned horizon, in ranges of pages that several connections read in parallel. */
 final class TableCopier {
     private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
-    private static final int MAX_CONNECTIONS = 8;
+    private static final int MAX_CONNECTIONS = 16;
     private static final long PAGES_PER_RANGE = 2048;
     private static final int BLOCK_BYTES = 256 << 10;
 

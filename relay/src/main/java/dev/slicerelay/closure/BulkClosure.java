@@ -183,23 +183,16 @@ final class BulkClosure {
     }
 
     /** Each task scans all references, which is cheap, and passes on those to its own range of values. */
-    private void visitReferences(List<Flow.ToParent> flows, int valueLimit, ReferenceConsumer consumer) {
-        long taskCount = Runtime.getRuntime().availableProcessors();
-        runTasks(
-                LongStream.range(0, taskCount).boxed().toList(),
-                task -> visitRange(
-                        flows, valueLimit * task / taskCount, valueLimit * (task + 1) / taskCount, consumer));
+    private static void visitReferences(List<Flow.ToParent> flows, int valueLimit, ReferenceConsumer consumer) {
+        int taskCount = WorkerPool.getThreadCount(valueLimit);
+        ParallelTasks.runTasks(taskCount, task -> {
+            for (Flow.ToParent flow : flows) {
+                flow.edge().scanChildren(flow.source().table.getRowLimit(), (int) ((long) valueLimit * task / taskCount), (int) (valueLimit * (task + 1L) / taskCount),
+                  row -> consumer.accept(flow.edge().getValue(row), flow.source().getSet(row)));
+            }
+        });
     }
 
-    private static void visitRange(
-            List<Flow.ToParent> flows, long fromValue, long toValue, ReferenceConsumer consumer) {
-        for (Flow.ToParent flow : flows) {
-            for (int row = 0, rowLimit = flow.source().table.getRowLimit(); row < rowLimit; row++) {
-                int value = flow.edge().getValue(row);
-                if (value >= fromValue && value < toValue) {
-                    consumer.accept(value, flow.source().getSet(row));
-                }
-            }
-        }
-    }
+
+
 }

@@ -6,6 +6,7 @@ package dev.slicerelay.store;
  */
 final class HashChains {
     private static final int IDS_PER_BUCKET = 2;
+private static final int MIN_IDS_PER_TASK = 1 << 16;
 
     /** For each id, its hash and the link to the next id of its bucket or of the free list. */
     private final PagedArray nodes;
@@ -78,13 +79,21 @@ final class HashChains {
         return id;
     }
 
-    /** Links the ids, all of which must come from {@link #addUnlinkedId}. */
+    /** Links the ids, all of which must come from {@link #addUnlinkedId}. Each task fills its own share of the buckets. */
     void linkAllIds() {
         buckets.reserveBytes((getLastBucket() + 1L) * Integer.BYTES);
-        for (int id = 0; id < getIdLimit(); id++) {
-            linkId(id);
-        }
+        int idCount = getIdLimit();
+        int taskCount = Integer.highestOneBit(Math.clamp(idCount / MIN_IDS_PER_TASK, 1, ParallelTasks.MAX_THREAD_COUNT));
+        ParallelTasks.runTasks(taskCount, task -> {
+            for (int id = 0; id < idCount; id++) {
+                // These bits of the hash are part of the bucket number, and select its cache line.
+                if (((getHash(id) >>> 4) & (taskCount - 1)) == task) {
+                    linkId(id);
+                }
+            }
+        });
     }
+
 
     void removeId(int id) {
         int bucket = getBucket(getHash(id));

@@ -51,7 +51,18 @@ public final class PagedArray {
         getChunk(offset).putInt(toChunkOffset(offset), value);
     }
 
-    public long getLong(long index) {
+    /** Copies {@code count} ints, which must be reserved, from {@code fromIndex} to the start of {@code target}. */
+public void copyInts(long fromIndex, int count, int[] target) {
+int copiedCount = 0;
+while (copiedCount < count) {
+long offset = (fromIndex + copiedCount) * Integer.BYTES;
+int length = Math.min(count - copiedCount, (CHUNK_BYTES - toChunkOffset(offset)) / Integer.BYTES);
+getChunk(offset).asIntBuffer().get(toChunkOffset(offset) / Integer.BYTES, target, copiedCount, length);
+copiedCount += length;
+}
+}
+
+public long getLong(long index) {
         long offset = index * Long.BYTES;
         return offset < capacity ? getChunk(offset).getLong(toChunkOffset(offset)) : 0;
     }
