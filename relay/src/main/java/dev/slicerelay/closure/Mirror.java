@@ -160,7 +160,7 @@ public final class Mirror implements Slices, AutoCloseable {
         stages.forEach(Stage::propagateChanges);
         SpillArray entries = storage.createSpillArray();
         try {
-            PackedChangeSet.collectEntries(tables, entries);
+            PackedChangeSet.collectEntries(tables, entries, storage.getWorkers());
         } finally {
             if (entries.isSpilled()) {
                 spilledChangeSets.add(new SpilledEntries(position.horizon(), entries));

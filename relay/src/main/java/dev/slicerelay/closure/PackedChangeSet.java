@@ -1,5 +1,8 @@
 package dev.slicerelay.closure;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.slicerelay.store.WorkerPool;
+
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SpillArray;
@@ -8,6 +11,7 @@ import java.util.List;
 /** A change set with four longs per entry: table and row, old and new set, old address, new address. */
 final class PackedChangeSet implements ChangeSet {
     private static final long ENTRY_LENGTH = 4;
+    private static final int ENTRIES_PER_TASK = 4096;
 
     private final SpillArray entries;
     private final int[] toggledSlots;
@@ -18,43 +22,55 @@ final class PackedChangeSet implements ChangeSet {
     }
 
     /** Moves the tables' net changes to {@code entries}. A row's rank among the changed rows replaces a sort. */
-    static void collectEntries(List<TableGraph> tables, SpillArray entries) {
+    static void collectEntries(List<TableGraph> tables, SpillArray entries, WorkerPool workers) {
         List<TableGraph> touched =
                 tables.stream().filter(table -> table.changes.size() > 0).toList();
         int entryCount = 0;
         for (TableGraph table : touched) {
-            for (int entry = 0; entry < table.changes.size(); entry++) {
-                if (!isNetChange(table, entry)) {
-                    table.changes.rows.remove(table.changes.getRow(entry));
-                }
-            }
+            workers.processRanges(
+                    table.changes.size(), ENTRIES_PER_TASK, (_, start, end) -> removeUnchangedRows(table, start, end));
             entryCount = table.changes.rows.assignRanks(entryCount);
         }
         entries.growTo(ENTRY_LENGTH * entryCount);
         for (TableGraph table : touched) {
-            TableChanges changes = table.changes;
-            for (int entry = 0; entry < changes.size(); entry++) {
-                if (isNetChange(table, entry)) {
-                    int row = changes.getRow(entry);
-                    long index = ENTRY_LENGTH * changes.rows.getRank(row);
-                    entries.set(index, ((long) table.tableIndex << 32) | row);
-                    entries.set(
-                            index + 1,
-                            ((long) changes.getOldSet(entry) << 32)
-                                    | table.getSliceLayer().getSet(row));
-                    entries.set(index + 2, changes.getOldAddress(entry));
-                    entries.set(index + 3, table.index.getAddress(row));
-                }
-            }
-            changes.clear();
+            workers.processRanges(
+                    table.changes.size(), ENTRIES_PER_TASK, (_, start, end) -> writeEntries(table, start, end, entries));
+            table.changes.clear();
         }
     }
 
-    private static boolean isNetChange(TableGraph table, int entry) {
-        int row = table.changes.getRow(entry);
-        return table.changes.getOldSet(entry) != table.getSliceLayer().getSet(row)
-                || table.changes.getOldAddress(entry) != table.index.getAddress(row);
+    private static void removeUnchangedRows(TableGraph table, int start, int end) {
+        TableChanges changes = table.changes;
+        IntArrayList unchangedRows = new IntArrayList();
+        for (int entry = start; entry < end; entry++) {
+            int row = changes.getRow(entry);
+            if (changes.getOldSet(entry) == table.getSliceLayer().getSet(row)
+                    && changes.getOldAddress(entry) == table.index.getAddress(row)) {
+                unchangedRows.add(row);
+            }
+        }
+        synchronized (changes.rows) {
+            unchangedRows.forEach((int row) -> changes.rows.remove(row));
+        }
     }
+
+    private static void writeEntries(TableGraph table, int start, int end, SpillArray entries) {
+        TableChanges changes = table.changes;
+        for (int entry = start; entry < end; entry++) {
+            int row = changes.getRow(entry);
+            if (changes.rows.contains(row)) {
+                long index = ENTRY_LENGTH * changes.rows.getRank(row);
+                int newSet = table.getSliceLayer().getSet(row);
+                entries.set(index, ((long) table.tableIndex << 32) | row);
+                entries.set(index + 1, ((long) changes.getOldSet(entry) << 32) | newSet);
+                entries.set(index + 2, changes.getOldAddress(entry));
+                entries.set(index + 3, table.index.getAddress(row));
+            }
+        }
+    }
+
+
+
 
     @Override
     public int size() {

@@ -24,9 +24,8 @@ final class DecodedSetCache {
     /** Returns the members of a stored set, which the caller must not modify, and which are valid until the next call. */
     long[] getWords(int set) {
         int wordCount = sets.getWordCount();
-        int entryCount = Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(wordCount)));
-        int entry = ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
-        long tag = (sets.getReclaimCount() << 31) | set;
+        int entry = getEntry(set);
+long tag = getTag(set);
         long[] words = bitmaps[entry];
         if (words == null || words.length != wordCount) {
             words = new long[wordCount];
@@ -38,4 +37,17 @@ final class DecodedSetCache {
         tags[entry] = tag;
         return words;
     }
+
+boolean containsSet(int set) {
+return tags[getEntry(set)] == getTag(set);
+}
+
+private int getEntry(int set) {
+int entryCount = Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(sets.getWordCount())));
+return ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
+}
+
+private long getTag(int set) {
+return (sets.getReclaimCount() << 31) | set;
+}
 }

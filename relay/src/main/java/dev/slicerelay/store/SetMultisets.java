@@ -88,8 +88,10 @@ public final class SetMultisets {
         int offset = BlockHeap.getOffset(handle);
         int entryCount = chunk.getInt(offset);
         if (entryCount < 0) {
-            counters.addUnion(handle, union);
-        }
+            counters.addUnion(handle, union); }
+for (int index = 1; index <= entryCount; index++) {
+union.prefetchSet(chunk.getInt(offset + index * Integer.BYTES));
+}
         for (int index = 1; index <= entryCount; index++) {
             int entry = chunk.getInt(offset + index * Integer.BYTES);
             if (entry > 0) {

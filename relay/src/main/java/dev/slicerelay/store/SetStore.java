@@ -85,8 +85,12 @@ public final class SetStore implements OfficeSets {
 
     @Override
     public void prefetchSets(Prefetcher sets) {
-        heap.prefetchBlocks(sets, FIRST_STORED_SET, 2);
-    }
+        heap.prefetchBlocks(sets, FIRST_STORED_SET, getPrefetchedLineCount()); }
+
+/** Returns the number of cache lines of a bitmap, up to that from which the processor prefetches by itself. */
+int getPrefetchedLineCount() {
+return Math.clamp(1L + getWordCount() / 8, 2, 4);
+}
 
     /** Sets the bits of the members of {@code set} in {@code words}. {@link #ALL} and negative ids set none. */
     void addWords(int set, long[] words) {

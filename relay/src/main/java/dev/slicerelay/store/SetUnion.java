@@ -37,7 +37,16 @@ public final class SetUnion {
         }
     }
 
-    /** Returns the bitmap of the union, in which the caller may set bits. */
+    /** Starts to load a set that will be added. The loads of consecutive calls overlap. */
+void prefetchSet(int set) {
+if (set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set)) {
+for (int line = 0; line < sets.getPrefetchedLineCount(); line++) {
+comparedWords[0] += sets.getHeap().getInt(set - SetStore.FIRST_STORED_SET, 16 * line);
+}
+}
+}
+
+/** Returns the bitmap of the union, in which the caller may set bits. */
     long[] editWords() {
         if (!isDecoded) {
             isDecoded = true;
