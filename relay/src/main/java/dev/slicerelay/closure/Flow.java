@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.Worker;
+
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static dev.slicerelay.store.OfficeSets.EMPTY;
 
@@ -17,8 +19,8 @@ sealed interface Flow {
 
     Layer target();
 
-    /** Adds this flow's contribution to a row of the target. */
-    void addInput(int row, SetUnion union);
+    /** Adds this flow's contribution to a row of the target to the union of {@code worker}. */
+    void addInput(int row, Worker worker);
 
     /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
     void propagateChange(int row, int oldSet, int newSet);
@@ -37,8 +39,8 @@ sealed interface Flow {
     /** A selected row is in the slice. */
     record ToSlice(Layer source, Layer target) implements Flow {
         @Override
-        public void addInput(int row, SetUnion union) {
-            union.addSet(source.getSet(row));
+        public void addInput(int row, Worker worker) {
+            worker.union().addSet(source.getSet(row));
         }
 
         @Override
@@ -64,10 +66,10 @@ sealed interface Flow {
         }
 
         @Override
-        public void addInput(int row, SetUnion union) {
+        public void addInput(int row, Worker worker) {
             int parent = findParent(row);
             if (parent != NOT_FOUND) {
-                union.addSet(source.getSet(parent));
+                worker.union().addSet(source.getSet(parent));
             }
         }
 
@@ -106,10 +108,10 @@ sealed interface Flow {
         }
 
         @Override
-        public void addInput(int row, SetUnion union) {
+        public void addInput(int row, Worker worker) {
             int value = findValue(row);
             if (value != NOT_FOUND) {
-                multisets.addUnion(handles.getInt(value), union);
+                worker.multisets().addUnion(handles.getInt(value), worker.union());
             }
         }
 

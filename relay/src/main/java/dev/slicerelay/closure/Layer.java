@@ -203,7 +203,7 @@ final class Layer implements AutoCloseable {
         prefetchInputs(() -> worker.prefetcher().startAt(rows, start, end));
         for (int index = start; index < end; index++) {
             oldSets[index] = getSet(rows[index]);
-            addInputs(rows[index], false, worker.union());
+            addInputs(rows[index], false, worker);
             newSets[index] = worker.union().finishUnion(oldSets[index]);
             if (newSets[index] != oldSets[index]) {
                 setsByRow.setInt(rows[index], newSets[index]);
@@ -213,22 +213,21 @@ final class Layer implements AutoCloseable {
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
-        addInputs(row, usesInternalInputs, storage.getUnion());
+        addInputs(row, usesInternalInputs, storage.getWorkers().getWriter());
         return storage.getUnion().finishUnion(currentSet);
     }
 
-    private void addInputs(int row, boolean usesInternalInputs, SetUnion union) {
+    private void addInputs(int row, boolean usesInternalInputs, Worker worker) {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
             return;
         }
-        for (int index = 0; index < seeds.size(); index++) {
-            union.addSet(seeds.get(index).getSet(row));
+        for (int index = 0; index < seeds.size(); index++) { worker.union().addSet(seeds.get(index).getSet(row));
         }
         for (int index = 0; index < externalInputs.size(); index++) {
-            externalInputs.get(index).addInput(row, union);
+            externalInputs.get(index).addInput(row, worker);
         }
         for (int index = 0; usesInternalInputs && index < internalInputs.size(); index++) {
-            internalInputs.get(index).addInput(row, union);
+            internalInputs.get(index).addInput(row, worker);
         }
     }
 

@@ -91,7 +91,7 @@ final class BlockHeap {
             throw new IllegalStateException("the office sets or their counts exceed the limit of 16 GiB");
         }
         usedWords.set(block + wordCount);
-        array.reserveBytes(usedWords.get() * Long.BYTES);
+        array.growTo(usedWords.get() * Long.BYTES);
         return (int) block;
     }
 
@@ -112,7 +112,8 @@ final class BlockHeap {
 
     /** Atomically adds {@code delta} to the first int of the block and returns the sum. */
     int addIntAtomically(int block, int delta) {
-        return (int) INT_VIEW.getAndAdd(editChunk(block, Integer.BYTES), getOffset(block), delta) + delta;
+        ByteBuffer chunk = editChunk(block, Integer.BYTES);
+return (int) INT_VIEW.getAndAdd(chunk, getOffset(chunk, block), delta) + delta;
     }
 
     void prefetchBlocks(Prefetcher ids, int firstId, int lineCount) {
@@ -120,8 +121,7 @@ final class BlockHeap {
     }
 
     /** Returns the byte offset of {@code block} in its chunk. */
-    static int getOffset(int block) {
-        return PagedArray.toChunkOffset((long) block * Long.BYTES);
+    static int getOffset(ByteBuffer chunk, int block) { return PagedArray.toChunkOffset(chunk, (long) block * Long.BYTES);
     }
 
     ByteBuffer getChunk(int block) {

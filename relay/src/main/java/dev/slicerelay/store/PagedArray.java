@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,11 +27,14 @@ public final class PagedArray {
 
     private static final int FLAG_BLOCK_LENGTH = 1 << FLAG_BLOCK_SHIFT;
 
-    /** Zeroing new memory is slow, so a large reservation is divided among threads. */
-    private static final int CHUNKS_PER_TASK = 128;
+    private static final int MAX_CHUNKS_PER_BUFFER = 128;
+private static final int MAX_GROWTH_STEP_BYTES = 4 << 20;
 
     private final PagedMemory memory;
-    /** Buffers and not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md). */
+    /**
+ * The buffer of each chunk. A buffer spans an aligned power of two of chunks, so that the buffer objects are few and stay
+ * cached. They are not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md).
+ */
     private volatile ByteBuffer[] chunks = {MemorySegment.NULL.asByteBuffer()};
 
     private volatile long capacity;
@@ -42,13 +47,18 @@ public final class PagedArray {
 
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
-        return offset < capacity ? getChunk(offset).getInt(toChunkOffset(offset)) : 0;
+        if (offset >= capacity) {
+return 0;
+}
+ByteBuffer chunk = getChunk(offset);
+return chunk.getInt(toChunkOffset(chunk, offset));
     }
 
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
-        getChunk(offset).putInt(toChunkOffset(offset), value);
+        ByteBuffer chunk = getChunk(offset);
+chunk.putInt(toChunkOffset(chunk, offset), value);
     }
 
     /** Copies {@code count} ints, which must be reserved, from {@code fromIndex} to the start of {@code target}. */
@@ -56,21 +66,27 @@ public void copyInts(long fromIndex, int count, int[] target) {
 int copiedCount = 0;
 while (copiedCount < count) {
 long offset = (fromIndex + copiedCount) * Integer.BYTES;
-int length = Math.min(count - copiedCount, (CHUNK_BYTES - toChunkOffset(offset)) / Integer.BYTES);
-getChunk(offset).asIntBuffer().get(toChunkOffset(offset) / Integer.BYTES, target, copiedCount, length);
+ByteBuffer chunk = getChunk(offset);
+int length = Math.min(count - copiedCount, (chunk.capacity() - toChunkOffset(chunk, offset)) / Integer.BYTES);
+chunk.asIntBuffer().get(toChunkOffset(chunk, offset) / Integer.BYTES, target, copiedCount, length);
 copiedCount += length;
 }
 }
 
 public long getLong(long index) {
         long offset = index * Long.BYTES;
-        return offset < capacity ? getChunk(offset).getLong(toChunkOffset(offset)) : 0;
+        if (offset >= capacity) {
+return 0;
+}
+ByteBuffer chunk = getChunk(offset);
+return chunk.getLong(toChunkOffset(chunk, offset));
     }
 
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
-        getChunk(offset).putLong(toChunkOffset(offset), value);
+        ByteBuffer chunk = getChunk(offset);
+chunk.putLong(toChunkOffset(chunk, offset), value);
     }
 
     /** Allocates at least the first {@code byteCount} bytes. */
@@ -96,27 +112,41 @@ public long getLong(long index) {
         }
     }
 
+    /** Zeroing new memory is slow, so each buffer is a parallel task. */
     private void addChunks(int oldCount, int newCount) {
+        IntArrayList bounds = IntArrayList.of(oldCount);
+        while (bounds.topInt() < newCount) {
+            int first = bounds.topInt();
+            int maxCount = Math.min(MAX_CHUNKS_PER_BUFFER, Integer.lowestOneBit(first));
+            bounds.push(first + Math.min(maxCount, Integer.highestOneBit(newCount - first)));
+        }
         ByteBuffer[] grown = newCount > chunks.length ? Arrays.copyOf(chunks, 2 * newCount) : chunks;
-        ParallelTasks.runTasks(Math.ceilDiv(newCount - oldCount, CHUNKS_PER_TASK), task -> {
-            int first = oldCount + task * CHUNKS_PER_TASK;
-            int count = Math.min(CHUNKS_PER_TASK, newCount - first);
-            MemorySegment added = memory.allocateBytes((long) count * CHUNK_BYTES);
-            for (int index = 0; index < count; index++) {
-                grown[first + index] = toBuffer(added.asSlice((long) index * CHUNK_BYTES, CHUNK_BYTES));
-            }
+        ParallelTasks.runTasks(bounds.size() - 1, task -> {
+            int first = bounds.getInt(task);
+            int end = bounds.getInt(task + 1);
+            Arrays.fill(grown, first, end, toBuffer(memory.allocateBytes((long) (end - first) * CHUNK_BYTES)));
         });
         chunks = grown;
         capacity = (long) newCount * CHUNK_BYTES;
     }
 
+    /** As {@link #reserveBytes}, for repeated small growth: it rounds the size up by at most 1/64. */
+    void growTo(long byteCount) {
+        if (byteCount > capacity) {
+            long step = Math.clamp(Long.highestOneBit(byteCount / 64), 1, MAX_GROWTH_STEP_BYTES);
+            reserveBytes(Math.ceilDiv(byteCount, step) * step);
+        }
+    }
+
+
     private static ByteBuffer toBuffer(MemorySegment segment) {
         return segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    static int toChunkOffset(long offset) {
-        return (int) offset & (CHUNK_BYTES - 1);
-    }
+static int toChunkOffset(ByteBuffer chunk, long offset) {
+return (int) offset & (chunk.capacity() - 1);
+}
+
 
     /** Returns the chunk that contains the byte at {@code offset}, for reading. */
     ByteBuffer getChunk(long offset) {
@@ -137,7 +167,8 @@ public long getLong(long index) {
 
     MemorySegment getPage(int page) {
         long offset = (long) page << PAGE_SHIFT;
-        return MemorySegment.ofBuffer(getChunk(offset)).asSlice(toChunkOffset(offset), PAGE_BYTES);
+        ByteBuffer chunk = getChunk(offset);
+return MemorySegment.ofBuffer(chunk).asSlice(toChunkOffset(chunk, offset), PAGE_BYTES);
     }
 
     /** Returns which pages were modified since the last call. {@code listener} is called before each page's next write. */
@@ -161,7 +192,7 @@ public long getLong(long index) {
     }
 
     private void prepareFirstWrite(int page) {
-        reserveBytes((page + 1L) << PAGE_SHIFT);
+        growTo((page + 1L) << PAGE_SHIFT);
         if (beforeFirstWrite != null) {
             beforeFirstWrite.accept(page);
         }

@@ -39,13 +39,28 @@ public final class Prefetcher {
         return this;
     }
 
-    /** Ends the chain at {@code lineCount} cache lines of the {@link BlockHeap} block {@code id - firstId} of each id. */
+    /**
+     * Ends the chain at {@code lineCount} cache lines of the {@link BlockHeap} block {@code id - firstId} of each id. The first
+     * lines go first, so that as many address translations as possible overlap.
+     */
     void loadBlocks(PagedArray array, int firstId, int lineCount) {
+        int blockCount = 0;
+        int previous = 0;
         for (int index = 0; index < idCount; index++) {
-            long start = 2L * ids[index] - 2L * firstId;
-            for (int line = 0; start > 0 && line < lineCount; line++) {
-                ids[index] += array.getInt(start + 16L * line);
+            int id = ids[index];
+            if (id > firstId && id != previous) {
+                ids[blockCount++] = id - firstId;
+                previous = id;
             }
         }
+        int sum = 0;
+        for (int line = 0; line < lineCount; line++) {
+            for (int index = 0; index < blockCount; index++) {
+                sum += array.getInt(2L * ids[index] + 16L * line);
+            }
+        }
+        // The compiler would remove loads whose values are unused.
+        ids[0] = sum;
     }
+
 }

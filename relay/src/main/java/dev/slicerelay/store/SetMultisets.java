@@ -28,6 +28,7 @@ public final class SetMultisets {
     private final BlockHeap heap;
     private final BlockAllocator allocator;
     private final SlotCounters counters;
+private final Prefetcher prefetcher = new Prefetcher();
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
 
@@ -78,27 +79,29 @@ public final class SetMultisets {
         heap.prefetchBlocks(handles, 0, 3);
     }
 
-    /** Adds the multiset's sets to {@code union}. Several threads may call it while none writes. */
+    /** Adds the multiset's sets to {@code union}. */
     public void addUnion(int handle, SetUnion union) {
-        if (handle <= 0) {
-            union.addSet(-handle % SetStore.FIRST_STORED_SET);
+        if (!readList(handle)) {
+            counters.addUnion(handle, union);
             return;
         }
-        ByteBuffer chunk = heap.getChunk(handle);
-        int offset = BlockHeap.getOffset(handle);
-        int entryCount = chunk.getInt(offset);
-        if (entryCount < 0) {
-            counters.addUnion(handle, union); }
-for (int index = 1; index <= entryCount; index++) {
-union.prefetchSet(chunk.getInt(offset + index * Integer.BYTES));
-}
-        for (int index = 1; index <= entryCount; index++) {
-            int entry = chunk.getInt(offset + index * Integer.BYTES);
-            if (entry > 0) {
+        int deferredCount = 0;
+        for (int index = 0; index < length; index++) {
+            int entry = entries[index];
+            if (union.needsDecoding(entry)) {
+                entries[deferredCount++] = entry;
+            } else if (entry > 0) {
                 union.addSet(entry);
             }
         }
+        if (deferredCount > 1) {
+            sets.prefetchSets(prefetcher.startAt(entries, 0, deferredCount));
+        }
+        for (int index = 0; index < deferredCount; index++) {
+            union.addSet(entries[index]);
+        }
     }
+
 
     private boolean needsCounters() {
         int storedCount = 0;
@@ -122,7 +125,7 @@ union.prefetchSet(chunk.getInt(offset + index * Integer.BYTES));
             return true;
         }
         ByteBuffer chunk = heap.getChunk(handle);
-        int offset = BlockHeap.getOffset(handle);
+        int offset = BlockHeap.getOffset(chunk, handle);
         length = chunk.getInt(offset);
         for (int index = 0; index < length; index++) {
             entries[index] = chunk.getInt(offset + (1 + index) * Integer.BYTES);
@@ -152,9 +155,9 @@ union.prefetchSet(chunk.getInt(offset + index * Integer.BYTES));
             block = allocator.allocateBlock(byteCount);
         }
         ByteBuffer chunk = heap.editChunk(block, byteCount);
-        chunk.putInt(BlockHeap.getOffset(block), length);
+        chunk.putInt(BlockHeap.getOffset(chunk, block), length);
         for (int index = 0; index < length; index++) {
-            chunk.putInt(BlockHeap.getOffset(block) + (1 + index) * Integer.BYTES, entries[index]);
+            chunk.putInt(BlockHeap.getOffset(chunk, block) + (1 + index) * Integer.BYTES, entries[index]);
         }
         return block;
     }

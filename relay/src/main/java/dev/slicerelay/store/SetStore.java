@@ -62,7 +62,7 @@ public final class SetStore implements OfficeSets {
         }
         int block = set - FIRST_STORED_SET;
         ByteBuffer chunk = heap.getChunk(block);
-        int offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
         int length = chunk.getInt(offset - Integer.BYTES);
         if (length > 0) {
             int word = slot >>> 6;
@@ -88,7 +88,7 @@ public final class SetStore implements OfficeSets {
         heap.prefetchBlocks(sets, FIRST_STORED_SET, getPrefetchedLineCount()); }
 
 /** Returns the number of cache lines of a bitmap, up to that from which the processor prefetches by itself. */
-int getPrefetchedLineCount() {
+private int getPrefetchedLineCount() {
 return Math.clamp(1L + getWordCount() / 8, 2, 4);
 }
 
@@ -102,7 +102,7 @@ return Math.clamp(1L + getWordCount() / 8, 2, 4);
         }
         int block = set - FIRST_STORED_SET;
         ByteBuffer chunk = heap.getChunk(block);
-        int offset = BlockHeap.getOffset(block) + HEADER_BYTES;
+        int offset = BlockHeap.getOffset(chunk, block) + HEADER_BYTES;
         int length = Math.min(chunk.getInt(offset - Integer.BYTES), words.length);
         for (int index = 0; index < length; index++) {
             words[index] |= chunk.getLong(offset + index * Long.BYTES);
@@ -135,7 +135,7 @@ return Math.clamp(1L + getWordCount() / 8, 2, 4);
         int length = memberCount <= 2 * usedWords ? -memberCount : usedWords;
         int block = allocator.allocateBlock(getByteCount(length));
         ByteBuffer chunk = heap.editChunk(block, getByteCount(length));
-        int offset = BlockHeap.getOffset(block);
+        int offset = BlockHeap.getOffset(chunk, block);
         chunk.putInt(offset, 0);
         chunk.putInt(offset + Integer.BYTES, length);
         offset += HEADER_BYTES;

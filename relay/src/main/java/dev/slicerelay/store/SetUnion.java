@@ -26,32 +26,31 @@ public final class SetUnion {
     public void addSet(int set) {
         if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
             firstSet = set;
-        } else if (set >= SetStore.FIRST_STORED_SET && set != firstSet) {
-            long[] union = editWords();
-            long[] added = decodedSets.getWords(set);
-            for (int index = 0; index < added.length; index++) {
-                union[index] |= added[index];
-            }
-        } else if (set != EMPTY && set != firstSet) {
-            sets.addWords(set, editWords());
-        }
-    }
+        } else if (set != EMPTY && set != firstSet) { addWords(set, editWords()); } }
 
-    /** Starts to load a set that will be added. The loads of consecutive calls overlap. */
-void prefetchSet(int set) {
-if (set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set)) {
-for (int line = 0; line < sets.getPrefetchedLineCount(); line++) {
-comparedWords[0] += sets.getHeap().getInt(set - SetStore.FIRST_STORED_SET, 16 * line);
+private void addWords(int set, long[] target) {
+if (set < SetStore.FIRST_STORED_SET) {
+sets.addWords(set, target);
+return;
+}
+long[] added = decodedSets.getWords(set);
+for (int index = 0; index < added.length; index++) {
+target[index] |= added[index];
 }
 }
+
+/** Returns whether adding {@code set} would read the store. */
+boolean needsDecoding(int set) {
+return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
 }
+
 
 /** Returns the bitmap of the union, in which the caller may set bits. */
     long[] editWords() {
         if (!isDecoded) {
             isDecoded = true;
             Arrays.fill(words, 0, sets.getWordCount(), 0);
-            sets.addWords(firstSet, words);
+            addWords(firstSet, words);
         }
         return words;
     }
@@ -68,10 +67,13 @@ comparedWords[0] += sets.getHeap().getInt(set - SetStore.FIRST_STORED_SET, 16 * 
         if (isCandidateExact) {
             return hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
         }
-        if (matchesWords(currentSet)) {
-            return currentSet;
-        }
-        return matchesWords(candidate) ? candidate : sets.createSet(words, allocator);
+        // The current set bypasses the cache, because no other row needs it.
+sets.addWords(currentSet, clearComparedWords());
+if (currentSet != ALL && matchesComparedWords()) {
+return currentSet;
+}
+addWords(candidate, clearComparedWords());
+return matchesComparedWords() ? candidate : sets.createSet(words, allocator);
     }
 
     public boolean hasEqualMembers(int oldSet, int newSet) {
@@ -87,10 +89,13 @@ comparedWords[0] += sets.getHeap().getInt(set - SetStore.FIRST_STORED_SET, 16 * 
         return oldSet == ALL || delta.hasLosses();
     }
 
-    private boolean matchesWords(int set) {
-        int wordCount = sets.getWordCount();
-        Arrays.fill(comparedWords, 0, wordCount, 0);
-        sets.addWords(set, comparedWords);
-        return set != ALL && Arrays.equals(words, 0, wordCount, comparedWords, 0, wordCount);
-    }
+private long[] clearComparedWords() {
+Arrays.fill(comparedWords, 0, sets.getWordCount(), 0);
+return comparedWords;
+}
+
+private boolean matchesComparedWords() {
+return Arrays.equals(words, 0, sets.getWordCount(), comparedWords, 0, sets.getWordCount());
+}
+
 }

@@ -33,8 +33,9 @@ final class SlotCounters {
     int createBlock(int planeCount) {
         int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
         int block = allocator.allocateBlock(byteCount);
-        MemorySegment.ofBuffer(heap.editChunk(block, byteCount))
-                .asSlice(BlockHeap.getOffset(block), byteCount)
+        ByteBuffer chunk = heap.editChunk(block, byteCount);
+MemorySegment.ofBuffer(chunk)
+                .asSlice(BlockHeap.getOffset(chunk, block), byteCount)
                 .fill((byte) 0);
         heap.setInt(block, PLANE_COUNT, -planeCount);
         heap.setInt(block, WORD_COUNT, sets.getWordCount());
@@ -68,7 +69,7 @@ final class SlotCounters {
                 block = resizeBlock(block, planeCount + 1);
                 chunk = heap.getChunk(block);
             }
-            if (!addCarries(chunk, getPlaneOffset(block, plane, wordCount), wordCount, delta.oldWords)) {
+            if (!addCarries(chunk, getPlaneOffset(chunk, block, plane, wordCount), wordCount, delta.oldWords)) {
                 return block;
             }
         }
@@ -95,7 +96,7 @@ final class SlotCounters {
         ByteBuffer chunk = heap.getChunk(block);
         int wordCount = heap.getInt(block, WORD_COUNT);
         for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0; plane--) {
-            int offset = getPlaneOffset(block, plane, wordCount);
+            int offset = getPlaneOffset(chunk, block, plane, wordCount);
             for (int index = 0; index < wordCount; index++) {
                 words[index] |= chunk.getLong(offset + index * Long.BYTES);
             }
@@ -107,20 +108,20 @@ final class SlotCounters {
         heap.setInt(block, SET_COUNT, heap.getInt(oldBlock, SET_COUNT));
         heap.setInt(block, ALL_COUNT, heap.getInt(oldBlock, ALL_COUNT));
         int oldWordCount = heap.getInt(oldBlock, WORD_COUNT);
-        for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) {
-            heap.getChunk(block)
+        ByteBuffer chunk = heap.getChunk(block);
+ByteBuffer oldChunk = heap.getChunk(oldBlock);
+for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) { chunk
                     .put(
-                            getPlaneOffset(block, plane, sets.getWordCount()),
-                            heap.getChunk(oldBlock),
-                            getPlaneOffset(oldBlock, plane, oldWordCount),
+                            getPlaneOffset(chunk, block, plane, sets.getWordCount()),
+                            oldChunk, getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
                             oldWordCount * Long.BYTES);
         }
         allocator.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;
     }
 
-    private static int getPlaneOffset(int block, int plane, int wordCount) {
-        return BlockHeap.getOffset(block) + HEADER_BYTES + plane * wordCount * Long.BYTES;
+    private static int getPlaneOffset(ByteBuffer chunk, int block, int plane, int wordCount) {
+        return BlockHeap.getOffset(chunk, block) + HEADER_BYTES + plane * wordCount * Long.BYTES;
     }
 
     private int getByteCount(int block) {
