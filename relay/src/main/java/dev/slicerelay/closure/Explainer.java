@@ -1,5 +1,10 @@
 package dev.slicerelay.closure;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.Map;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.PostgresText;
@@ -33,6 +38,9 @@ final class Explainer {
     private final OfficeSets sets;
     private final int slot;
 
+/** For each flow, the value id and the row id of each source row that has the office, sorted. */
+private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
+
     Explainer(Definition definition, OfficeSets sets, int slot) {
         this.definition = definition;
         this.sets = sets;
@@ -64,7 +72,7 @@ final class Explainer {
             }
             for (Flow flow : node.layer().inputs) {
                 boolean isInternal = flow.source().hasInternalOutput(flow);
-                List<Step> sources = flow.findSourceRows(node.row())
+                List<Step> sources = (isInternal && flow instanceof Flow.ToParent toParent ? findHeldChildren(toParent, node.row()) : flow.findSourceRows(node.row()))
                         .mapToObj(row -> new Node(flow.source(), row))
                         .filter(source -> hasOffice(source) && visited.add(source))
                         .limit(isInternal ? Long.MAX_VALUE : 1)
@@ -79,7 +87,18 @@ final class Explainer {
         }
     }
 
-    private List<String> formatChain(Step last, Rule seed) {
+    /** Scans the source once and not for each row of a cycle, because the writer is excluded meanwhile. */
+private IntStream findHeldChildren(Flow.ToParent flow, int row) {
+long[] references = heldChildren.computeIfAbsent(flow, _ -> IntStream.range(0, flow.source().table.getRowLimit())
+ .filter(child -> flow.edge().getValue(child) != Slices.NOT_FOUND && hasOffice(new Node(flow.source(), child)))
+ .mapToLong(child -> ((long) flow.edge().getValue(child) << 32) | child).sorted().toArray());
+long value = flow.findValue(row);
+int first = Arrays.binarySearch(references, value << 32);
+return Arrays.stream(references, first < 0 ? ~first : first, references.length)
+ .takeWhile(reference -> reference >> 32 == value).mapToInt(reference -> (int) reference);
+}
+
+private List<String> formatChain(Step last, Rule seed) {
         List<String> lines = new ArrayList<>();
         String cause = seed.selector() instanceof Rule.OfficeColumn selector
                 ? "its column " + getColumnName(seed, selector) + " names the office"

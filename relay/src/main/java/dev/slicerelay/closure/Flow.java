@@ -103,7 +103,8 @@ sealed interface Flow {
     record ToParent(
             Layer source, Layer target, Edge edge, @Nullable RuleMask mask, PagedArray handles, SetMultisets multisets)
             implements Flow {
-        private int findValue(int row) {
+        /** Returns the value id through which a row of the target receives sets, or {@link Slices#NOT_FOUND}. */
+int findValue(int row) {
             return mask != null && mask.getSet(row) == EMPTY ? NOT_FOUND : edge.domain.getValue(row);
         }
 

@@ -20,26 +20,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageSnapshot {
     private static final long MAX_COPIES =
-            Math.min(Runtime.getRuntime().maxMemory() / 8, 1L << 30) / PagedArray.PAGE_BYTES;
+            Math.min(Runtime.getRuntime().maxMemory() / 8, 256L << 20) / PagedArray.PAGE_BYTES;
     private static final int MAX_RUN_BYTES = 256 << 10;
 
     private record PageCopy(int array, int page, byte[] bytes) {}
 
     private final List<PagedArray> arrays;
-    private final boolean[][] pendingPages;
+    private final boolean[][] includedPages;
+private final boolean[][] pendingPages;
     private final Deque<PageCopy> copies = new ArrayDeque<>();
     private int nextArray;
     private int nextPage;
     private boolean isCancelled;
 
-    PageSnapshot(List<PagedArray> arrays, boolean includesAllPages) {
+    /** Takes the modified pages and those of {@code failed}, the previous snapshot if its checkpoint did not commit. */
+    PageSnapshot(List<PagedArray> arrays, @Nullable PageSnapshot failed) {
         this.arrays = arrays;
-        pendingPages = new boolean[arrays.size()][];
-        Arrays.setAll(pendingPages, array -> arrays.get(array).takeDirtyPages(page -> preservePage(array, page)));
-        if (includesAllPages) {
-            Arrays.stream(pendingPages).forEach(pages -> Arrays.fill(pages, true));
+        includedPages = new boolean[arrays.size()][];
+        Arrays.setAll(includedPages, array -> arrays.get(array).takeDirtyPages(page -> preservePage(array, page)));
+        for (int array = 0; failed != null && array < includedPages.length; array++) {
+            for (int page = 0; page < failed.includedPages[array].length; page++) {
+                includedPages[array][page] |= failed.includedPages[array][page];
+            }
         }
+        pendingPages = Arrays.stream(includedPages).map(boolean[]::clone).toArray(boolean[][]::new);
     }
+
 
     private synchronized void preservePage(int array, int page) {
         while (!isCancelled && page < pendingPages[array].length && pendingPages[array][page]) {
