@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the indexes, edges and office sets of a load in parallel passes over whole tables. */
@@ -187,12 +186,14 @@ final class BulkClosure {
         int taskCount = WorkerPool.getThreadCount(valueLimit);
         ParallelTasks.runTasks(taskCount, task -> {
             for (Flow.ToParent flow : flows) {
-                flow.edge().scanChildren(flow.source().table.getRowLimit(), (int) ((long) valueLimit * task / taskCount), (int) (valueLimit * (task + 1L) / taskCount),
-                  row -> consumer.accept(flow.edge().getValue(row), flow.source().getSet(row)));
+                flow.edge()
+                        .scanChildren(
+                                flow.source().table.getRowLimit(),
+                                (int) ((long) valueLimit * task / taskCount),
+                                (int) (valueLimit * (task + 1L) / taskCount),
+                                row -> consumer.accept(
+                                        flow.edge().getValue(row), flow.source().getSet(row)));
             }
         });
     }
-
-
-
 }

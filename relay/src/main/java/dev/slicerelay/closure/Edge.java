@@ -1,9 +1,5 @@
 package dev.slicerelay.closure;
 
-import java.util.function.IntConsumer;
-
-import dev.slicerelay.store.ChildLists;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.ForeignKey;
@@ -17,6 +13,7 @@ import dev.slicerelay.store.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,27 +167,27 @@ final class Edge {
     }
 
     /** Visits the reserved children below {@code rowLimit} whose value ids are in [fromValue, toValue). */
-void scanChildren(int rowLimit, int fromValue, int toValue, IntConsumer consumer) {
-int[] buffer = new int[Math.min(rowLimit, SCANNED_ROW_COUNT)];
-int firstRow = 0;
-while (firstRow < rowLimit) {
-int rowCount = Math.min(buffer.length, rowLimit - firstRow);
-values.copyInts(firstRow, rowCount, buffer);
-int matchCount = 0;
-for (int index = 0; index < rowCount; index++) {
-int value = buffer[index] - 1;
-buffer[matchCount] = firstRow + index;
-// The sign bits replace an unpredictable branch.
-matchCount += (~(value - fromValue) & (value - toValue)) >>> 31;
-}
-for (int index = 0; index < matchCount; index++) {
-consumer.accept(buffer[index]);
-}
-firstRow += rowCount;
-}
-}
+    void scanChildren(int rowLimit, int fromValue, int toValue, IntConsumer consumer) {
+        int[] buffer = new int[Math.min(rowLimit, SCANNED_ROW_COUNT)];
+        int firstRow = 0;
+        while (firstRow < rowLimit) {
+            int rowCount = Math.min(buffer.length, rowLimit - firstRow);
+            values.copyInts(firstRow, rowCount, buffer);
+            int matchCount = 0;
+            for (int index = 0; index < rowCount; index++) {
+                int value = buffer[index] - 1;
+                buffer[matchCount] = firstRow + index;
+                // The sign bits replace an unpredictable branch.
+                matchCount += (~(value - fromValue) & (value - toValue)) >>> 31;
+            }
+            for (int index = 0; index < matchCount; index++) {
+                consumer.accept(buffer[index]);
+            }
+            firstRow += rowCount;
+        }
+    }
 
-/** Builds the lists of children, in ascending order, after a load has set all values. */
+    /** Builds the lists of children, in ascending order, after a load has set all values. */
     void linkAllChildren(int rowLimit) {
         if (!childFlows.isEmpty()) {
             children.reserveChildren(rowLimit);

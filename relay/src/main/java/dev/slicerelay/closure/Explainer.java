@@ -1,10 +1,5 @@
 package dev.slicerelay.closure;
 
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.Map;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.PostgresText;
@@ -17,11 +12,15 @@ import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Explains the membership of rows in one office's slice, by following the flows backward. */
@@ -38,8 +37,8 @@ final class Explainer {
     private final OfficeSets sets;
     private final int slot;
 
-/** For each flow, the value id and the row id of each source row that has the office, sorted. */
-private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
+    /** For each flow, the value id and the row id of each source row that has the office, sorted. */
+    private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
 
     Explainer(Definition definition, OfficeSets sets, int slot) {
         this.definition = definition;
@@ -72,7 +71,9 @@ private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
             }
             for (Flow flow : node.layer().inputs) {
                 boolean isInternal = flow.source().hasInternalOutput(flow);
-                List<Step> sources = (isInternal && flow instanceof Flow.ToParent toParent ? findHeldChildren(toParent, node.row()) : flow.findSourceRows(node.row()))
+                List<Step> sources = (isInternal && flow instanceof Flow.ToParent toParent
+                                ? findHeldChildren(toParent, node.row())
+                                : flow.findSourceRows(node.row()))
                         .mapToObj(row -> new Node(flow.source(), row))
                         .filter(source -> hasOffice(source) && visited.add(source))
                         .limit(isInternal ? Long.MAX_VALUE : 1)
@@ -88,17 +89,23 @@ private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
     }
 
     /** Scans the source once and not for each row of a cycle, because the writer is excluded meanwhile. */
-private IntStream findHeldChildren(Flow.ToParent flow, int row) {
-long[] references = heldChildren.computeIfAbsent(flow, _ -> IntStream.range(0, flow.source().table.getRowLimit())
- .filter(child -> flow.edge().getValue(child) != Slices.NOT_FOUND && hasOffice(new Node(flow.source(), child)))
- .mapToLong(child -> ((long) flow.edge().getValue(child) << 32) | child).sorted().toArray());
-long value = flow.findValue(row);
-int first = Arrays.binarySearch(references, value << 32);
-return Arrays.stream(references, first < 0 ? ~first : first, references.length)
- .takeWhile(reference -> reference >> 32 == value).mapToInt(reference -> (int) reference);
-}
+    private IntStream findHeldChildren(Flow.ToParent flow, int row) {
+        long[] references = heldChildren.computeIfAbsent(
+                flow,
+                _ -> IntStream.range(0, flow.source().table.getRowLimit())
+                        .filter(child -> flow.edge().getValue(child) != Slices.NOT_FOUND
+                                && hasOffice(new Node(flow.source(), child)))
+                        .mapToLong(child -> ((long) flow.edge().getValue(child) << 32) | child)
+                        .sorted()
+                        .toArray());
+        long value = flow.findValue(row);
+        int first = Arrays.binarySearch(references, value << 32);
+        return Arrays.stream(references, first < 0 ? ~first : first, references.length)
+                .takeWhile(reference -> reference >> 32 == value)
+                .mapToInt(reference -> (int) reference);
+    }
 
-private List<String> formatChain(Step last, Rule seed) {
+    private List<String> formatChain(Step last, Rule seed) {
         List<String> lines = new ArrayList<>();
         String cause = seed.selector() instanceof Rule.OfficeColumn selector
                 ? "its column " + getColumnName(seed, selector) + " names the office"

@@ -1,15 +1,12 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Worker;
-
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 import static dev.slicerelay.store.OfficeSets.EMPTY;
 
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SetMultisets;
-import dev.slicerelay.store.SetStore;
-import dev.slicerelay.store.SetUnion;
+import dev.slicerelay.store.Worker;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +21,6 @@ sealed interface Flow {
 
     /** States that a row of the source has changed its set, and invalidates the rows that it contributes to. */
     void propagateChange(int row, int oldSet, int newSet);
-
-    /** As {@link #propagateChange}, where the only difference is the one office of {@code gainedSet}. */
-    default void propagateGain(int row, int oldSet, int newSet, int gainedSet) {
-        propagateChange(row, oldSet, newSet);
-    }
 
     /** Loads what {@link #addInput} reads for a chain of rows of the target. */
     void prefetchInputs(Prefetcher rows);
@@ -104,7 +96,7 @@ sealed interface Flow {
             Layer source, Layer target, Edge edge, @Nullable RuleMask mask, PagedArray handles, SetMultisets multisets)
             implements Flow {
         /** Returns the value id through which a row of the target receives sets, or {@link Slices#NOT_FOUND}. */
-int findValue(int row) {
+        int findValue(int row) {
             return mask != null && mask.getSet(row) == EMPTY ? NOT_FOUND : edge.domain.getValue(row);
         }
 
@@ -136,20 +128,16 @@ int findValue(int row) {
             replaceSet(newValue, SetMultisets.NO_SET, set);
         }
 
-        @Override
-        public void propagateGain(int row, int oldSet, int newSet, int gainedSet) {
-            int value = edge.getValue(row);
-            if (value != NOT_FOUND) {
-                updateMultiset(multisets, value, oldSet, newSet);
-                invalidateParent(value, EMPTY, gainedSet, false);
-            }
-        }
-
         private void replaceSet(int value, int oldSet, int newSet) {
             if (value != NOT_FOUND) {
                 updateMultiset(multisets, value, oldSet, newSet);
-                invalidateParent(value, oldSet, newSet, target.needsRetraction(oldSet, newSet));
+                notifyParent(value, newSet, computeEffect(multisets, value, oldSet, newSet));
             }
+        }
+
+        /** Returns the effect of {@link #updateMultiset}. In a cycle, a sibling may have an office only through this child. */
+        SetMultisets.Effect computeEffect(SetMultisets updater, int value, int oldSet, int newSet) {
+            return updater.computeEffect(target.isCyclic() ? 0 : handles.getInt(value), oldSet, newSet);
         }
 
         /** Several threads may replace existing elements for distinct values, each through its own {@code updater}. */
@@ -161,16 +149,16 @@ int findValue(int row) {
             }
         }
 
-        /** States that the multiset of {@code value} has had {@code oldSet} replaced by {@code newSet}. */
-        void invalidateParent(int value, int oldSet, int newSet, boolean mayLose) {
-            int parent = edge.domain.getOwner(value);
-            if (parent == NOT_FOUND || Math.max(oldSet, newSet) <= EMPTY) {
+        /** Schedules the owner of {@code value}, after {@link #updateMultiset} has added {@code newSet} with {@code effect}. */
+        void notifyParent(int value, int newSet, SetMultisets.Effect effect) {
+            int parent = effect == SetMultisets.Effect.NONE ? NOT_FOUND : edge.domain.getOwner(value);
+            if (parent == NOT_FOUND) {
                 return;
             }
-            if (mask == null && oldSet <= EMPTY && SetStore.isSingleton(newSet)) {
+            if (effect == SetMultisets.Effect.GAIN && mask == null) {
                 target.addGain(parent, newSet);
             } else {
-                target.invalidateRow(parent, mayLose);
+                target.invalidateRow(parent, effect == SetMultisets.Effect.LOSS);
             }
         }
 

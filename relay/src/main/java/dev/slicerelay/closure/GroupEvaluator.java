@@ -1,9 +1,11 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates one group of rows of an acyclic layer, on several threads if it is large.
@@ -13,7 +15,7 @@ import java.util.Arrays;
  * which it reads nothing but this group's arrays.
  */
 final class GroupEvaluator {
-    private static final int MAX_ROW_COUNT = 1 << 17;
+    static final int MAX_ROW_COUNT = 1 << 17;
     private static final int PARTITIONS_PER_THREAD = 4;
 
     private final Layer layer;
@@ -21,6 +23,10 @@ final class GroupEvaluator {
     private final int[] rows;
     private final int[] oldSets;
     private final int[] newSets;
+
+    /** Whether each row loses several offices. It is computed while the sets are cached, and saves reading them again. */
+    private final boolean[] losesSeveral;
+
     private int rowCount;
 
     private GroupEvaluator(Layer layer, WorkerPool workers, int[] rows) {
@@ -30,38 +36,48 @@ final class GroupEvaluator {
         rowCount = rows.length;
         oldSets = new int[rowCount];
         newSets = new int[rowCount];
+        losesSeveral = new boolean[rowCount];
     }
 
     static void evaluateRows(Layer layer, RowSet invalidRows, WorkerPool workers) {
         IntArrayList group = new IntArrayList();
         invalidRows.drain(row -> {
             if (group.size() == MAX_ROW_COUNT) {
-                new GroupEvaluator(layer, workers, group.toIntArray()).evaluateGroup();
+                evaluateGroup(layer, group.toIntArray(), null, workers);
                 group.clear();
             }
             group.add(row);
         });
-        new GroupEvaluator(layer, workers, group.toIntArray()).evaluateGroup();
+        evaluateGroup(layer, group.toIntArray(), null, workers);
     }
 
-    private void evaluateGroup() {
-        updateSets();
+    /** Evaluates distinct rows. If {@code gains} is not null, it has the only changes of their inputs. */
+    static void evaluateGroup(Layer layer, int[] rows, @Nullable RowGains gains, WorkerPool workers) {
+        GroupEvaluator evaluator = new GroupEvaluator(layer, workers, rows);
+        evaluator.updateSets(gains);
+        if (evaluator.rowCount == 0) {
+            return;
+        }
         for (Flow flow : layer.getExternalOutputs()) {
             if (flow instanceof Flow.ToParent toParent) {
-                updateParents(toParent);
+                evaluator.updateParents(toParent);
             } else {
-                invalidateTargets(flow);
+                evaluator.invalidateTargets(flow);
             }
         }
     }
 
     /** Stores and records the new sets, and reduces the group to the rows that have one. */
-    private void updateSets() {
+    private void updateSets(@Nullable RowGains gains) {
+        SetChanges group = new SetChanges(rows, oldSets, newSets);
+        boolean hasParents = layer.getExternalOutputs().stream().anyMatch(Flow.ToParent.class::isInstance);
         long[] addresses = new long[rowCount];
         workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
-            layer.updateSets(rows, oldSets, newSets, start, end, worker);
+            layer.updateSets(group, gains, start, end, worker);
             for (int index = start; index < end; index++) {
                 addresses[index] = layer.table.index.getAddress(rows[index]);
+                losesSeveral[index] =
+                        hasParents && worker.multisets().losesSeveralOffices(oldSets[index], newSets[index]);
             }
         });
         int changedCount = 0;
@@ -70,6 +86,7 @@ final class GroupEvaluator {
                 layer.recordChange(rows[index], addresses[index], oldSets[index]);
                 rows[changedCount] = rows[index];
                 oldSets[changedCount] = oldSets[index];
+                losesSeveral[changedCount] = losesSeveral[index];
                 newSets[changedCount++] = newSets[index];
             }
         }
@@ -94,22 +111,24 @@ final class GroupEvaluator {
             }
         });
         int[] indexes = new int[rowCount];
-        boolean[] mayLose = new boolean[rowCount];
+        SetMultisets.Effect[] effects = new SetMultisets.Effect[rowCount];
+        Arrays.fill(effects, SetMultisets.Effect.LOSS);
         workers.processPartitions(partitionByValue(values, indexes), (worker, start, end) -> {
             for (int first = start; first < end; first += Prefetcher.GROUP_SIZE) {
                 int[] range = Arrays.copyOfRange(indexes, first, Math.min(end, first + Prefetcher.GROUP_SIZE));
                 prefetchMultisets(flow, range, values, worker.prefetcher());
                 for (int index : range) {
                     flow.updateMultiset(worker.multisets(), values[index], oldSets[index], newSets[index]);
-                    if (flow.target().isCyclic() && worker.union().hasLostMembers(oldSets[index], newSets[index])) {
-                        mayLose[index] = true;
+                    if (!losesSeveral[index]) {
+                        effects[index] =
+                                flow.computeEffect(worker.multisets(), values[index], oldSets[index], newSets[index]);
                     }
                 }
             }
         });
         for (int index = 0; index < rowCount; index++) {
             if (values[index] != Slices.NOT_FOUND) {
-                flow.invalidateParent(values[index], oldSets[index], newSets[index], mayLose[index]);
+                flow.notifyParent(values[index], newSets[index], effects[index]);
             }
         }
     }

@@ -1,27 +1,24 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SetStore;
-import dev.slicerelay.store.SetUnion;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
 import dev.slicerelay.store.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
  * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
  */
 final class Layer implements AutoCloseable {
-
-    /** Each gain may create a set, so a large batch evaluates its rows instead. */
-    private static final int MAX_GAIN_COUNT = 4096;
 
     private static final int LOADED_ROWS_PER_TASK = 4096;
 
@@ -47,7 +44,7 @@ final class Layer implements AutoCloseable {
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();
 
-    /** Rows, each with a set of one office that a new reference adds. That is far cheaper than a union of all inputs. */
+    /** Rows, each with a set that an input has gained. Adding it is far cheaper than a union of all inputs. */
     private final LongArrayList gains = new LongArrayList();
 
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
@@ -86,9 +83,9 @@ final class Layer implements AutoCloseable {
         return setsByRow.getInt(row);
     }
 
-    /** States that an input of the row has gained the one office of {@code gainedSet}, and lost none. */
+    /** States that an input of the row has gained the offices of {@code gainedSet}, and lost none. */
     void addGain(int row, int gainedSet) {
-        if (!isCyclic() && gains.size() < MAX_GAIN_COUNT) {
+        if (!isCyclic() && gains.size() < GroupEvaluator.MAX_ROW_COUNT) {
             gains.add(((long) row << 32) | gainedSet);
         } else {
             invalidateRow(row, false);
@@ -132,34 +129,19 @@ final class Layer implements AutoCloseable {
 
     /** Applies the gains of the rows whose inputs have not changed in any other way. */
     private void applyGains() {
-        for (int index = 0; index < gains.size(); index++) {
-            int row = (int) (gains.getLong(index) >>> 32);
-            if (invalidRows.contains(row) || table.index.getAddress(row) == RowImages.ABSENT) {
-                continue;
-            }
-            int oldSet = getSet(row);
-            storage.getUnion().addSet(oldSet);
-            int gainedSet = (int) gains.getLong(index);
-            storage.getUnion().addSet(gainedSet);
-            int newSet = storage.getUnion().finishUnion(oldSet);
-            if (newSet != oldSet) {
-                changeSet(row, oldSet, newSet);
-                externalOutputs.forEach(flow -> flow.propagateGain(row, oldSet, newSet, gainedSet));
-            }
+        if (!gains.isEmpty()) {
+            gains.removeIf((long gain) -> invalidRows.contains((int) (gain >>> 32)));
+            RowGains sorted = new RowGains(gains.toLongArray());
+            gains.clear();
+            gains.trim();
+            reserveRows();
+            GroupEvaluator.evaluateGroup(this, sorted.rows, sorted, storage.getWorkers());
         }
-        gains.clear();
     }
 
     /** Ends a chain of rows at their sets. */
     void prefetchSets(Prefetcher rows) {
         sets.prefetchSets(rows.followValues(setsByRow));
-    }
-
-    /** Loads what the evaluation of some rows reads. {@code rows} starts a new chain at them. */
-    private void prefetchInputs(Supplier<Prefetcher> rows) {
-        prefetchSets(rows.get());
-        table.index.prefetchAddresses(rows.get());
-        externalInputs.forEach(flow -> flow.prefetchInputs(rows.get()));
     }
 
     private void evaluateCyclicRow(int row, boolean usesInternalInputs) {
@@ -172,11 +154,6 @@ final class Layer implements AutoCloseable {
             sets.retainSet(oldSet);
             savedSets.add(((long) row << 32) | oldSet);
         }
-        changeSet(row, oldSet, newSet);
-    }
-
-    /** Stores and records a row's new set. The caller informs the later stages. */
-    private void changeSet(int row, int oldSet, int newSet) {
         recordChange(row, table.index.getAddress(row), oldSet);
         assignSet(row, oldSet, newSet);
     }
@@ -196,20 +173,36 @@ final class Layer implements AutoCloseable {
     }
 
     /**
-     * Evaluates the elements of {@code rows} in [start, end) of an acyclic layer, and stores their sets. It fills the same
-     * range of {@code oldSets} and {@code newSets}.
+     * Evaluates the elements of {@code group} in [start, end) of an acyclic layer, and stores their sets.
+     *
+     * @param gainedSets if not null, the only changes of the rows' inputs
      */
-    void updateSets(int[] rows, int[] oldSets, int[] newSets, int start, int end, Worker worker) {
-        prefetchInputs(() -> worker.prefetcher().startAt(rows, start, end));
-        for (int index = start; index < end; index++) {
-            oldSets[index] = getSet(rows[index]);
-            addInputs(rows[index], false, worker);
-            newSets[index] = worker.union().finishUnion(oldSets[index]);
-            if (newSets[index] != oldSets[index]) {
-                setsByRow.setInt(rows[index], newSets[index]);
-            }
+    void updateSets(SetChanges group, @Nullable RowGains gainedSets, int start, int end, Worker worker) {
+        int[] rows = group.rows();
+        prefetchSets(worker.prefetcher().startAt(rows, start, end));
+        table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
+        if (gainedSets == null) {
+            externalInputs.forEach(
+                    flow -> flow.prefetchInputs(worker.prefetcher().startAt(rows, start, end)));
         }
-        sets.replaceReferences(oldSets, newSets, start, end);
+        for (int index = start; index < end; index++) {
+            int oldSet = getSet(rows[index]);
+            // A row with the empty set may be absent, and would share the id of a gained set that may since be
+            // released.
+            if (gainedSets == null || oldSet == OfficeSets.EMPTY) {
+                addInputs(rows[index], false, worker);
+            } else {
+                worker.union().addSet(oldSet);
+                gainedSets.addSets(index, worker.union());
+            }
+            int newSet = worker.union().finishUnion(oldSet);
+            if (newSet != oldSet) {
+                setsByRow.setInt(rows[index], newSet);
+            }
+            group.oldSets()[index] = oldSet;
+            group.newSets()[index] = newSet;
+        }
+        sets.replaceReferences(group.oldSets(), group.newSets(), start, end);
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
@@ -221,7 +214,8 @@ final class Layer implements AutoCloseable {
         if (table.index.getAddress(row) == RowImages.ABSENT) {
             return;
         }
-        for (int index = 0; index < seeds.size(); index++) { worker.union().addSet(seeds.get(index).getSet(row));
+        for (int index = 0; index < seeds.size(); index++) {
+            worker.union().addSet(seeds.get(index).getSet(row));
         }
         for (int index = 0; index < externalInputs.size(); index++) {
             externalInputs.get(index).addInput(row, worker);
@@ -277,11 +271,9 @@ final class Layer implements AutoCloseable {
         }
         reserveRows();
         storage.getWorkers().processRanges(table.getRowLimit(), LOADED_ROWS_PER_TASK, (worker, fromRow, toRow) -> {
-            int[] rows = IntStream.range(fromRow, toRow).toArray();
-            int[] oldSets = new int[rows.length];
-            int[] newSets = new int[rows.length];
-            for (int start = 0; start < rows.length; start += Prefetcher.GROUP_SIZE) {
-                updateSets(rows, oldSets, newSets, start, Math.min(rows.length, start + Prefetcher.GROUP_SIZE), worker);
+            SetChanges group = new SetChanges(IntStream.range(fromRow, toRow).toArray());
+            for (int start = 0; start < toRow - fromRow; start += Prefetcher.GROUP_SIZE) {
+                updateSets(group, null, start, Math.min(toRow - fromRow, start + Prefetcher.GROUP_SIZE), worker);
             }
         });
     }

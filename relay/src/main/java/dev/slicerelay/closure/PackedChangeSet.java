@@ -1,11 +1,10 @@
 package dev.slicerelay.closure;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.slicerelay.store.WorkerPool;
-
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.WorkerPool;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
 /** A change set with four longs per entry: table and row, old and new set, old address, new address. */
@@ -34,7 +33,9 @@ final class PackedChangeSet implements ChangeSet {
         entries.growTo(ENTRY_LENGTH * entryCount);
         for (TableGraph table : touched) {
             workers.processRanges(
-                    table.changes.size(), ENTRIES_PER_TASK, (_, start, end) -> writeEntries(table, start, end, entries));
+                    table.changes.size(),
+                    ENTRIES_PER_TASK,
+                    (_, start, end) -> writeEntries(table, start, end, entries));
             table.changes.clear();
         }
     }
@@ -68,9 +69,6 @@ final class PackedChangeSet implements ChangeSet {
             }
         }
     }
-
-
-
 
     @Override
     public int size() {

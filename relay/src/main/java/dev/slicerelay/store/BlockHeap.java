@@ -113,7 +113,7 @@ final class BlockHeap {
     /** Atomically adds {@code delta} to the first int of the block and returns the sum. */
     int addIntAtomically(int block, int delta) {
         ByteBuffer chunk = editChunk(block, Integer.BYTES);
-return (int) INT_VIEW.getAndAdd(chunk, getOffset(chunk, block), delta) + delta;
+        return (int) INT_VIEW.getAndAdd(chunk, getOffset(chunk, block), delta) + delta;
     }
 
     void prefetchBlocks(Prefetcher ids, int firstId, int lineCount) {
@@ -121,7 +121,8 @@ return (int) INT_VIEW.getAndAdd(chunk, getOffset(chunk, block), delta) + delta;
     }
 
     /** Returns the byte offset of {@code block} in its chunk. */
-    static int getOffset(ByteBuffer chunk, int block) { return PagedArray.toChunkOffset(chunk, (long) block * Long.BYTES);
+    static int getOffset(ByteBuffer chunk, int block) {
+        return PagedArray.toChunkOffset(chunk, (long) block * Long.BYTES);
     }
 
     ByteBuffer getChunk(int block) {

@@ -100,8 +100,8 @@ final class Checkpointer implements AutoCloseable {
         manifest.writeFixedLong(Hashing.addBytes(0, manifest.getArray(), 0, manifest.size()));
         Path temporary = Files.write(directory.resolve(TEMPORARY_FILE), manifest.toByteArray());
         FileOperations.syncFile(temporary);
-// The names of new files must be durable before a manifest that needs them.
-FileOperations.syncFile(directory);
+        // The names of new files must be durable before a manifest that needs them.
+        FileOperations.syncFile(directory);
         Files.move(temporary, directory.resolve(MANIFEST_FILE), StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncFile(directory);
         pageTable = newTable;

@@ -25,7 +25,7 @@ final class DecodedSetCache {
     long[] getWords(int set) {
         int wordCount = sets.getWordCount();
         int entry = getEntry(set);
-long tag = getTag(set);
+        long tag = getTag(set);
         long[] words = bitmaps[entry];
         if (words == null || words.length != wordCount) {
             words = new long[wordCount];
@@ -38,16 +38,17 @@ long tag = getTag(set);
         return words;
     }
 
-boolean containsSet(int set) {
-return tags[getEntry(set)] == getTag(set);
-}
+    boolean containsSet(int set) {
+        return tags[getEntry(set)] == getTag(set);
+    }
 
-private int getEntry(int set) {
-int entryCount = Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(sets.getWordCount())));
-return ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
-}
+    private int getEntry(int set) {
+        int entryCount =
+                Math.min(MAX_ENTRY_COUNT, MAX_WORDS >> (31 - Integer.numberOfLeadingZeros(sets.getWordCount())));
+        return ((set * 0x9E3779B1) >>> 20) & (entryCount - 1);
+    }
 
-private long getTag(int set) {
-return (sets.getReclaimCount() << 31) | set;
-}
+    private long getTag(int set) {
+        return (sets.getReclaimCount() << 31) | set;
+    }
 }

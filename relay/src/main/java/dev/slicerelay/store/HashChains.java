@@ -6,7 +6,7 @@ package dev.slicerelay.store;
  */
 final class HashChains {
     private static final int IDS_PER_BUCKET = 2;
-private static final int MIN_IDS_PER_TASK = 1 << 16;
+    private static final int MIN_IDS_PER_TASK = 1 << 16;
 
     /** For each id, its hash and the link to the next id of its bucket or of the free list. */
     private final PagedArray nodes;
@@ -83,7 +83,8 @@ private static final int MIN_IDS_PER_TASK = 1 << 16;
     void linkAllIds() {
         buckets.reserveBytes((getLastBucket() + 1L) * Integer.BYTES);
         int idCount = getIdLimit();
-        int taskCount = Integer.highestOneBit(Math.clamp(idCount / MIN_IDS_PER_TASK, 1, ParallelTasks.MAX_THREAD_COUNT));
+        int taskCount =
+                Integer.highestOneBit(Math.clamp(idCount / MIN_IDS_PER_TASK, 1, ParallelTasks.MAX_THREAD_COUNT));
         ParallelTasks.runTasks(taskCount, task -> {
             for (int id = 0; id < idCount; id++) {
                 // These bits of the hash are part of the bucket number, and select its cache line.
@@ -93,7 +94,6 @@ private static final int MIN_IDS_PER_TASK = 1 << 16;
             }
         });
     }
-
 
     void removeId(int id) {
         int bucket = getBucket(getHash(id));

@@ -27,7 +27,7 @@ final class PageSnapshot {
 
     private final List<PagedArray> arrays;
     private final boolean[][] includedPages;
-private final boolean[][] pendingPages;
+    private final boolean[][] pendingPages;
     private final Deque<PageCopy> copies = new ArrayDeque<>();
     private int nextArray;
     private int nextPage;
@@ -45,7 +45,6 @@ private final boolean[][] pendingPages;
         }
         pendingPages = Arrays.stream(includedPages).map(boolean[]::clone).toArray(boolean[][]::new);
     }
-
 
     private synchronized void preservePage(int array, int page) {
         while (!isCancelled && page < pendingPages[array].length && pendingPages[array][page]) {

@@ -1,7 +1,6 @@
 package dev.slicerelay.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -28,13 +27,13 @@ public final class PagedArray {
     private static final int FLAG_BLOCK_LENGTH = 1 << FLAG_BLOCK_SHIFT;
 
     private static final int MAX_CHUNKS_PER_BUFFER = 128;
-private static final int MAX_GROWTH_STEP_BYTES = 4 << 20;
+    private static final int MAX_GROWTH_STEP_BYTES = 4 << 20;
 
     private final PagedMemory memory;
     /**
- * The buffer of each chunk. A buffer spans an aligned power of two of chunks, so that the buffer objects are few and stay
- * cached. They are not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md).
- */
+     * The buffer of each chunk. A buffer spans an aligned power of two of chunks, so that the buffer objects are few and stay
+     * cached. They are not segments, whose deep call chains the compiler sometimes fails to inline (journal/store.md).
+     */
     private volatile ByteBuffer[] chunks = {MemorySegment.NULL.asByteBuffer()};
 
     private volatile long capacity;
@@ -48,45 +47,46 @@ private static final int MAX_GROWTH_STEP_BYTES = 4 << 20;
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
         if (offset >= capacity) {
-return 0;
-}
-ByteBuffer chunk = getChunk(offset);
-return chunk.getInt(toChunkOffset(chunk, offset));
+            return 0;
+        }
+        ByteBuffer chunk = getChunk(offset);
+        return chunk.getInt(toChunkOffset(chunk, offset));
     }
 
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
         ByteBuffer chunk = getChunk(offset);
-chunk.putInt(toChunkOffset(chunk, offset), value);
+        chunk.putInt(toChunkOffset(chunk, offset), value);
     }
 
     /** Copies {@code count} ints, which must be reserved, from {@code fromIndex} to the start of {@code target}. */
-public void copyInts(long fromIndex, int count, int[] target) {
-int copiedCount = 0;
-while (copiedCount < count) {
-long offset = (fromIndex + copiedCount) * Integer.BYTES;
-ByteBuffer chunk = getChunk(offset);
-int length = Math.min(count - copiedCount, (chunk.capacity() - toChunkOffset(chunk, offset)) / Integer.BYTES);
-chunk.asIntBuffer().get(toChunkOffset(chunk, offset) / Integer.BYTES, target, copiedCount, length);
-copiedCount += length;
-}
-}
+    public void copyInts(long fromIndex, int count, int[] target) {
+        int copiedCount = 0;
+        while (copiedCount < count) {
+            long offset = (fromIndex + copiedCount) * Integer.BYTES;
+            ByteBuffer chunk = getChunk(offset);
+            int length =
+                    Math.min(count - copiedCount, (chunk.capacity() - toChunkOffset(chunk, offset)) / Integer.BYTES);
+            chunk.asIntBuffer().get(toChunkOffset(chunk, offset) / Integer.BYTES, target, copiedCount, length);
+            copiedCount += length;
+        }
+    }
 
-public long getLong(long index) {
+    public long getLong(long index) {
         long offset = index * Long.BYTES;
         if (offset >= capacity) {
-return 0;
-}
-ByteBuffer chunk = getChunk(offset);
-return chunk.getLong(toChunkOffset(chunk, offset));
+            return 0;
+        }
+        ByteBuffer chunk = getChunk(offset);
+        return chunk.getLong(toChunkOffset(chunk, offset));
     }
 
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
         markDirty((int) (offset >> PAGE_SHIFT));
         ByteBuffer chunk = getChunk(offset);
-chunk.putLong(toChunkOffset(chunk, offset), value);
+        chunk.putLong(toChunkOffset(chunk, offset), value);
     }
 
     /** Allocates at least the first {@code byteCount} bytes. */
@@ -138,15 +138,13 @@ chunk.putLong(toChunkOffset(chunk, offset), value);
         }
     }
 
-
     private static ByteBuffer toBuffer(MemorySegment segment) {
         return segment.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     }
 
-static int toChunkOffset(ByteBuffer chunk, long offset) {
-return (int) offset & (chunk.capacity() - 1);
-}
-
+    static int toChunkOffset(ByteBuffer chunk, long offset) {
+        return (int) offset & (chunk.capacity() - 1);
+    }
 
     /** Returns the chunk that contains the byte at {@code offset}, for reading. */
     ByteBuffer getChunk(long offset) {
@@ -168,7 +166,7 @@ return (int) offset & (chunk.capacity() - 1);
     MemorySegment getPage(int page) {
         long offset = (long) page << PAGE_SHIFT;
         ByteBuffer chunk = getChunk(offset);
-return MemorySegment.ofBuffer(chunk).asSlice(toChunkOffset(chunk, offset), PAGE_BYTES);
+        return MemorySegment.ofBuffer(chunk).asSlice(toChunkOffset(chunk, offset), PAGE_BYTES);
     }
 
     /** Returns which pages were modified since the last call. {@code listener} is called before each page's next write. */

@@ -62,5 +62,4 @@ public final class Prefetcher {
         // The compiler would remove loads whose values are unused.
         ids[0] = sum;
     }
-
 }

@@ -17,8 +17,8 @@ final class SetDelta {
     private long cachedReclaimCount = -1;
     private int cachedOldSet;
     private int cachedNewSet;
-    private boolean hasChanges;
-    private boolean hasLosses;
+    private boolean hasGains;
+    private int lostOffices;
 
     void compareSets(SetStore sets, int oldSet, int newSet) {
         if (oldSet == cachedOldSet && newSet == cachedNewSet && sets.getReclaimCount() == cachedReclaimCount) {
@@ -32,23 +32,32 @@ final class SetDelta {
         Arrays.fill(changedWords, 0, wordCount, 0);
         sets.addWords(oldSet, oldWords);
         sets.addWords(newSet, changedWords);
-        long changes = 0;
-        long losses = 0;
+        long gains = 0;
+        lostOffices = OfficeSets.EMPTY;
         for (int index = 0; index < wordCount; index++) {
+            gains |= changedWords[index] & ~oldWords[index];
             changedWords[index] ^= oldWords[index];
-            changes |= changedWords[index];
-            losses |= changedWords[index] & oldWords[index];
+            long losses = changedWords[index] & oldWords[index];
+            if (losses != 0 && lostOffices != OfficeSets.ALL) {
+                lostOffices = lostOffices == OfficeSets.EMPTY && Long.bitCount(losses) == 1
+                        ? SetStore.getSingleton(index * Long.SIZE + Long.numberOfTrailingZeros(losses))
+                        : OfficeSets.ALL;
+            }
         }
-        hasChanges = changes != 0;
-        hasLosses = losses != 0;
+        hasGains = gains != 0;
     }
 
     boolean hasChanges() {
-        return hasChanges;
+        return hasGains || lostOffices != OfficeSets.EMPTY;
     }
 
-    boolean hasLosses() {
-        return hasLosses;
+    boolean hasGains() {
+        return hasGains;
+    }
+
+    /** Returns the empty set, the set of the only lost office, or {@link OfficeSets#ALL} for several. */
+    int getLostOffices() {
+        return lostOffices;
     }
 
     boolean hasEqualMembers(SetStore sets, int oldSet, int newSet) {
@@ -56,6 +65,6 @@ final class SetDelta {
             return oldSet == newSet;
         }
         compareSets(sets, oldSet, newSet);
-        return !hasChanges;
+        return !hasChanges();
     }
 }

@@ -24,11 +24,21 @@ public final class SetMultisets {
     /** A union pays a cache miss for each stored set of a list, and none for a set of one office. */
     private static final int MAX_LISTED_STORED_SETS = 40;
 
+    /** What a replacement can have done to the union of a multiset. */
+    public enum Effect {
+        NONE,
+        /** The new union is that of the old union and the added set. */
+        GAIN,
+        /** The union may have lost an office. */
+        LOSS
+    }
+
     private final SetStore sets;
     private final BlockHeap heap;
     private final BlockAllocator allocator;
     private final SlotCounters counters;
-private final Prefetcher prefetcher = new Prefetcher();
+    private final SetDelta delta = new SetDelta();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
 
@@ -36,7 +46,7 @@ private final Prefetcher prefetcher = new Prefetcher();
         this.sets = sets;
         this.heap = heap;
         allocator = heap.createAllocator();
-        counters = new SlotCounters(heap, allocator, sets);
+        counters = new SlotCounters(heap, allocator, sets, delta);
     }
 
     private boolean isPackable() {
@@ -58,6 +68,57 @@ private final Prefetcher prefetcher = new Prefetcher();
             addEntry(addedSet);
         }
         return writeList(handle);
+    }
+
+    /**
+     * Classifies a {@link #replaceSet} call.
+     *
+     * @param handle the multiset whose sets can make up for one lost office: the result of that call, or 0
+     */
+    public Effect computeEffect(int handle, int removedSet, int addedSet) {
+        if (removedSet == OfficeSets.ALL || addedSet == OfficeSets.ALL) {
+            return addedSet == OfficeSets.ALL ? Effect.GAIN : Effect.LOSS;
+        }
+        if (removedSet <= OfficeSets.EMPTY) {
+            return addedSet > OfficeSets.EMPTY ? Effect.GAIN : Effect.NONE;
+        }
+        delta.compareSets(sets, removedSet, addedSet);
+        int lost = delta.getLostOffices();
+        if (lost == OfficeSets.ALL || (lost != OfficeSets.EMPTY && !containsOffice(handle, SetStore.getSlot(lost)))) {
+            return Effect.LOSS;
+        }
+        return delta.hasGains() ? Effect.GAIN : Effect.NONE;
+    }
+
+    /** Returns true only if {@link #computeEffect} is {@link Effect#LOSS} for every multiset. */
+    public boolean losesSeveralOffices(int removedSet, int addedSet) {
+        if (removedSet == addedSet || removedSet < SetStore.FIRST_STORED_SET || addedSet == OfficeSets.ALL) {
+            return false;
+        }
+        delta.compareSets(sets, removedSet, addedSet);
+        return delta.getLostOffices() == OfficeSets.ALL;
+    }
+
+    private boolean containsOffice(int handle, int slot) {
+        if (!readList(handle)) {
+            return counters.containsOffice(handle, slot);
+        }
+        int storedCount = 0;
+        for (int index = 0; index < length; index++) {
+            int entry = entries[index];
+            if (entry >= SetStore.FIRST_STORED_SET) {
+                entries[storedCount++] = entry;
+            } else if (sets.containsOffice(entry, slot)) {
+                return true;
+            }
+        }
+        sets.getHeap().prefetchBlocks(prefetcher.startAt(entries, 0, storedCount), SetStore.FIRST_STORED_SET, 1);
+        for (int index = 0; index < storedCount; index++) {
+            if (sets.containsOffice(entries[index], slot)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
@@ -101,7 +162,6 @@ private final Prefetcher prefetcher = new Prefetcher();
             union.addSet(entries[index]);
         }
     }
-
 
     private boolean needsCounters() {
         int storedCount = 0;

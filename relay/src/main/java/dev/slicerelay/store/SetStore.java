@@ -38,8 +38,8 @@ public final class SetStore implements OfficeSets {
         return FIRST_SINGLETON + slot;
     }
 
-    public static boolean isSingleton(int set) {
-        return set >= FIRST_SINGLETON && set < FIRST_STORED_SET;
+    static int getSlot(int singleton) {
+        return singleton - FIRST_SINGLETON;
     }
 
     /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
@@ -85,18 +85,19 @@ public final class SetStore implements OfficeSets {
 
     @Override
     public void prefetchSets(Prefetcher sets) {
-        heap.prefetchBlocks(sets, FIRST_STORED_SET, getPrefetchedLineCount()); }
+        heap.prefetchBlocks(sets, FIRST_STORED_SET, getPrefetchedLineCount());
+    }
 
-/** Returns the number of cache lines of a bitmap, up to that from which the processor prefetches by itself. */
-private int getPrefetchedLineCount() {
-return Math.clamp(1L + getWordCount() / 8, 2, 4);
-}
+    /** Returns the number of cache lines of a bitmap, up to that from which the processor prefetches by itself. */
+    private int getPrefetchedLineCount() {
+        return Math.clamp(1L + getWordCount() / 8, 2, 4);
+    }
 
     /** Sets the bits of the members of {@code set} in {@code words}. {@link #ALL} and negative ids set none. */
     void addWords(int set, long[] words) {
         if (set < FIRST_STORED_SET) {
             if (set >= FIRST_SINGLETON) {
-                addSlot(set - FIRST_SINGLETON, words);
+                addSlot(getSlot(set), words);
             }
             return;
         }

@@ -26,26 +26,28 @@ public final class SetUnion {
     public void addSet(int set) {
         if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
             firstSet = set;
-        } else if (set != EMPTY && set != firstSet) { addWords(set, editWords()); } }
+        } else if (set != EMPTY && set != firstSet) {
+            addWords(set, editWords());
+        }
+    }
 
-private void addWords(int set, long[] target) {
-if (set < SetStore.FIRST_STORED_SET) {
-sets.addWords(set, target);
-return;
-}
-long[] added = decodedSets.getWords(set);
-for (int index = 0; index < added.length; index++) {
-target[index] |= added[index];
-}
-}
+    private void addWords(int set, long[] target) {
+        if (set < SetStore.FIRST_STORED_SET) {
+            sets.addWords(set, target);
+            return;
+        }
+        long[] added = decodedSets.getWords(set);
+        for (int index = 0; index < added.length; index++) {
+            target[index] |= added[index];
+        }
+    }
 
-/** Returns whether adding {@code set} would read the store. */
-boolean needsDecoding(int set) {
-return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
-}
+    /** Returns whether adding {@code set} would read the store. */
+    boolean needsDecoding(int set) {
+        return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
+    }
 
-
-/** Returns the bitmap of the union, in which the caller may set bits. */
+    /** Returns the bitmap of the union, in which the caller may set bits. */
     long[] editWords() {
         if (!isDecoded) {
             isDecoded = true;
@@ -68,34 +70,33 @@ return set >= SetStore.FIRST_STORED_SET && !decodedSets.containsSet(set);
             return hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
         }
         // The current set bypasses the cache, because no other row needs it.
-sets.addWords(currentSet, clearComparedWords());
-if (currentSet != ALL && matchesComparedWords()) {
-return currentSet;
-}
-addWords(candidate, clearComparedWords());
-return matchesComparedWords() ? candidate : sets.createSet(words, allocator);
+        sets.addWords(currentSet, clearComparedWords());
+        if (currentSet != ALL && matchesComparedWords()) {
+            return currentSet;
+        }
+        addWords(candidate, clearComparedWords());
+        return matchesComparedWords() ? candidate : sets.createSet(words, allocator);
     }
 
     public boolean hasEqualMembers(int oldSet, int newSet) {
         return delta.hasEqualMembers(sets, oldSet, newSet);
     }
 
-    /** Returns whether {@code oldSet} has a member that {@code newSet} lacks. A negative id counts as the empty set. */
+    /** Returns whether {@code oldSet} has a member that {@code newSet} lacks.  */
     public boolean hasLostMembers(int oldSet, int newSet) {
-        if (oldSet <= EMPTY || newSet == ALL) {
+        if (oldSet == EMPTY || newSet == ALL) {
             return false;
         }
         delta.compareSets(sets, oldSet, newSet);
-        return oldSet == ALL || delta.hasLosses();
+        return oldSet == ALL || delta.getLostOffices() != EMPTY;
     }
 
-private long[] clearComparedWords() {
-Arrays.fill(comparedWords, 0, sets.getWordCount(), 0);
-return comparedWords;
-}
+    private long[] clearComparedWords() {
+        Arrays.fill(comparedWords, 0, sets.getWordCount(), 0);
+        return comparedWords;
+    }
 
-private boolean matchesComparedWords() {
-return Arrays.equals(words, 0, sets.getWordCount(), comparedWords, 0, sets.getWordCount());
-}
-
+    private boolean matchesComparedWords() {
+        return Arrays.equals(words, 0, sets.getWordCount(), comparedWords, 0, sets.getWordCount());
+    }
 }

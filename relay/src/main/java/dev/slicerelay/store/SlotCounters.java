@@ -20,10 +20,11 @@ final class SlotCounters {
     private final BlockHeap heap;
     private final BlockAllocator allocator;
     private final SetStore sets;
-    private final SetDelta delta = new SetDelta();
+    private final SetDelta delta;
     private final long[] carries = new long[SetStore.MAX_WORDS];
 
-    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets) {
+    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta) {
+        this.delta = delta;
         this.allocator = allocator;
         this.heap = heap;
         this.sets = sets;
@@ -34,7 +35,7 @@ final class SlotCounters {
         int byteCount = HEADER_BYTES + planeCount * sets.getWordCount() * Long.BYTES;
         int block = allocator.allocateBlock(byteCount);
         ByteBuffer chunk = heap.editChunk(block, byteCount);
-MemorySegment.ofBuffer(chunk)
+        MemorySegment.ofBuffer(chunk)
                 .asSlice(BlockHeap.getOffset(chunk, block), byteCount)
                 .fill((byte) 0);
         heap.setInt(block, PLANE_COUNT, -planeCount);
@@ -87,6 +88,16 @@ MemorySegment.ofBuffer(chunk)
         return remaining != 0;
     }
 
+    boolean containsOffice(int block, int slot) {
+        ByteBuffer chunk = heap.getChunk(block);
+        int wordCount = heap.getInt(block, WORD_COUNT);
+        long word = 0;
+        for (int plane = -heap.getInt(block, PLANE_COUNT) - 1; plane >= 0 && slot >>> 6 < wordCount; plane--) {
+            word |= chunk.getLong(getPlaneOffset(chunk, block, plane, wordCount) + (slot >>> 6) * Long.BYTES);
+        }
+        return (word & (1L << slot)) != 0 || heap.getInt(block, ALL_COUNT) > 0;
+    }
+
     void addUnion(int block, SetUnion union) {
         if (heap.getInt(block, ALL_COUNT) > 0) {
             union.addSet(OfficeSets.ALL);
@@ -109,12 +120,13 @@ MemorySegment.ofBuffer(chunk)
         heap.setInt(block, ALL_COUNT, heap.getInt(oldBlock, ALL_COUNT));
         int oldWordCount = heap.getInt(oldBlock, WORD_COUNT);
         ByteBuffer chunk = heap.getChunk(block);
-ByteBuffer oldChunk = heap.getChunk(oldBlock);
-for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) { chunk
-                    .put(
-                            getPlaneOffset(chunk, block, plane, sets.getWordCount()),
-                            oldChunk, getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
-                            oldWordCount * Long.BYTES);
+        ByteBuffer oldChunk = heap.getChunk(oldBlock);
+        for (int plane = 0; plane < -heap.getInt(oldBlock, PLANE_COUNT); plane++) {
+            chunk.put(
+                    getPlaneOffset(chunk, block, plane, sets.getWordCount()),
+                    oldChunk,
+                    getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
+                    oldWordCount * Long.BYTES);
         }
         allocator.freeBlock(oldBlock, getByteCount(oldBlock));
         return block;

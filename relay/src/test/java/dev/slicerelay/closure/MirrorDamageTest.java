@@ -117,9 +117,11 @@ class MirrorDamageTest {
             assertThat(directory.resolve("checkpoint"))
                     .hasBinaryContent(backups.getLast().get(directory.resolve("checkpoint")));
             Files.delete(obstruction);
-long pageFileBytes = Files.size(directory.resolve("pages"));
+            long pageFileBytes = Files.size(directory.resolve("pages"));
             mirror.startCheckpoint().join();
-assertThat(directory.resolve("pages")).as("the retry needs no more disk space").hasSize(pageFileBytes);
+            assertThat(directory.resolve("pages"))
+                    .as("the retry needs no more disk space")
+                    .hasSize(pageFileBytes);
         }
         try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
             new MirrorChecker(mirror, database.copyRows()).checkCommit(runTransaction(mirror), database.copyRows());

@@ -88,7 +88,9 @@ class MirrorTest {
         upsertRow(Entity.ASSIGNMENT, 0, 0, 0);
         commitNext(mirror);
         assertThat(countRows(Entity.KIND, 0)).isEqualTo(length);
-assertThat(mirror.explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1)).lines()).hasSize(length + 4);
+        assertThat(mirror.explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1))
+                        .lines())
+                .hasSize(length + 4);
         mirror.deleteRow(Entity.PRICE.ordinal(), encodeKey(0));
         commitNext(mirror);
         assertThat(countRows(Entity.KIND, 0)).isZero();

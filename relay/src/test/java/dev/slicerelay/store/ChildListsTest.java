@@ -36,7 +36,7 @@ class ChildListsTest {
                     expected.get(value).addFirst(child);
                 } else {
                     lists.removeChild(value, child);
-                    expected.get(value).remove(child);
+                    expected.get(value).remove(/* element */ child);
                 }
                 List<Integer> actual = new ArrayList<>();
                 lists.visitChildren(value, actual::add);
