@@ -27,7 +27,8 @@ public final class FrameSocket implements AutoCloseable {
         this.output = output;
     }
 
-    public void writeMessage(Message message) throws IOException {
+    /** Several threads may call this, except for a chunk, which takes two writes. */
+public void writeMessage(Message message) throws IOException {
         for (byte[] part : MessageCodec.encodeFrame(message)) {
             writeBytes(part);
         }
