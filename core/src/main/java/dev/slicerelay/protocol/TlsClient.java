@@ -1,5 +1,7 @@
 package dev.slicerelay.protocol;
 
+import java.io.BufferedInputStream;
+
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -52,7 +54,7 @@ public final class TlsClient {
                     (SSLSocket) context.getSocketFactory().createSocket(socket, relay.host(), relay.port(), true);
             tls.setSSLParameters(parameters);
             tls.startHandshake();
-            return new FrameSocket(socket, tls.getInputStream(), tls.getOutputStream());
+            return new FrameSocket(socket, new BufferedInputStream(tls.getInputStream()), tls.getOutputStream());
         } catch (IOException | RuntimeException e) {
             socket.close();
             throw e;

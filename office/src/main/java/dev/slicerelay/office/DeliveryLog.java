@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import java.io.FileOutputStream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.ConfigurationException;
@@ -18,7 +20,7 @@ final class DeliveryLog implements AutoCloseable {
 
     DeliveryLog(Path file) {
         try {
-            output = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            output = new FileOutputStream(file.toFile(), true);
         } catch (IOException e) {
             throw new ConfigurationException("cannot open delivery log " + file + ": " + e, e);
         }

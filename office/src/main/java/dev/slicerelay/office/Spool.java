@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import java.util.AbstractSet;
+
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -104,10 +106,29 @@ public final class Spool implements Iterable<Chunk> {
     }
 
     Set<String> getTableNames(Schema schema) {
-        return tables.stream()
-                .mapToObj(table -> schema.getTable(table).getDisplayName())
-                .collect(Collectors.toUnmodifiableSet());
-    }
+        return new TableNames(schema, (BitSet) tables.clone());
+}
+
+/** An unmodifiable view, which costs nothing unless a listener reads it. */
+private static final class TableNames extends AbstractSet<String> {
+private final Schema schema;
+private final BitSet tables;
+
+TableNames(Schema schema, BitSet tables) {
+this.schema = schema;
+this.tables = tables;
+}
+
+@Override
+public Iterator<String> iterator() {
+return tables.stream().mapToObj(table -> schema.getTable(table).getDisplayName()).iterator();
+}
+
+@Override
+public int size() {
+return tables.cardinality();
+}
+}
 
     @Override
     public Iterator<Chunk> iterator() {

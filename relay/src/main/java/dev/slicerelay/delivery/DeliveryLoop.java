@@ -59,6 +59,7 @@ final class DeliveryLoop {
     private boolean comparedAllTables;
 
     private boolean pollPending;
+private long lastCommitNanos;
     private long sentRowCount;
     private long expectedRowCount;
 
@@ -74,6 +75,7 @@ final class DeliveryLoop {
             DeliveryPacer pacer,
             Auditor auditor) {
         this.runtime = runtime;
+lastCommitNanos = runtime.getNanos();
         this.options = options;
         this.observer = observer;
         this.horizonWaiters = horizonWaiters;
@@ -132,7 +134,12 @@ final class DeliveryLoop {
         return state.isAwaitingOffice() ? runtime.getNanos() - stateEnteredNanos : auditor.getStalledNanos();
     }
 
-    SessionStatus getStatus(String officeId, OfficeReport report, long silenceMillis) {
+    /** Returns when the loop was created, or last sent Commit. */
+long getLastCommitNanos() {
+return lastCommitNanos;
+}
+
+SessionStatus getStatus(String officeId, OfficeReport report, long silenceMillis) {
         return new SessionStatus(
                 officeId,
                 phase,
@@ -318,6 +325,7 @@ final class DeliveryLoop {
         sentRowCount = transfer.getSentRowCount();
         if (transfer.isComplete()) {
             link.send(new Message.Commit(transfer.getTarget()));
+            lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
             if (link.isWritable()) {
                 transfer.releaseBudget();

@@ -51,6 +51,7 @@ final class Session implements Link.Listener {
     private OfficeReport report;
     private long lastMessageNanos;
     private int pendingExceptionPages;
+private boolean reportedReady;
     private boolean foreignHistory;
     private volatile SessionStatus status;
 
@@ -223,16 +224,29 @@ final class Session implements Link.Listener {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office made no progress");
             discardWork();
         } else {
-            link.send(new Message.Heartbeat(readiness.isReady()));
-            link.flush();
-            executor.scheduleTask(this::onTick, TICK_NANOS);
+            executor.scheduleTask(this::onTick, sendHeartbeatIfDue());
             if (state instanceof Serving serving) {
                 serving.loop().poll();
             }
         }
     }
 
-    private boolean isGenerationReplaced() {
+    /** A delivery replaces the heartbeat of a relay that stays ready. Returns the time until the next one is due. */
+private long sendHeartbeatIfDue() {
+boolean ready = readiness.isReady();
+if (ready && reportedReady && state instanceof Serving serving) {
+long idleNanos = nanoClock.getAsLong() - serving.loop().getLastCommitNanos();
+if (idleNanos < TICK_NANOS) {
+return TICK_NANOS - idleNanos;
+}
+}
+reportedReady = ready;
+link.send(new Message.Heartbeat(ready));
+link.flush();
+return TICK_NANOS;
+}
+
+private boolean isGenerationReplaced() {
         return state instanceof Serving serving && !readiness.isCurrent(serving.generation());
     }
 

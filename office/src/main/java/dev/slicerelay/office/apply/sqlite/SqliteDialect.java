@@ -97,7 +97,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public long readCatalogVersion() throws SQLException {
-        return session.queryLong("PRAGMA schema_version");
+        return prepareNative("PRAGMA schema_version").queryLong(0);
     }
 
     @Override
@@ -108,9 +108,13 @@ final class SqliteDialect implements Dialect {
     @Override
     public boolean pollExternalWrites() throws SQLException {
         long previous = dataVersion;
-        dataVersion = session.queryLong("PRAGMA data_version");
-        return dataVersion != previous;
-    }
+        dataVersion = prepareNative("PRAGMA data_version").queryLong(0);
+return dataVersion != previous;
+}
+
+private NativeStatement prepareNative(String sql) throws SQLException {
+return new NativeStatement(session.prepareStatement(sql));
+}
 
     /** SQLite only counts deferred violations, and decrements the count when an older orphan is deleted or repaired. */
     @Override

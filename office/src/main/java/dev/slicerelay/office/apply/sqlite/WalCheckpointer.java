@@ -52,8 +52,7 @@ public final class WalCheckpointer implements AutoCloseable {
 
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
-        long size = writer.queryList("PRAGMA wal_checkpoint(NOOP)", result -> result.getLong(2))
-                .getFirst();
+        long size = new NativeStatement(writer.prepareStatement("PRAGMA wal_checkpoint(NOOP)")).queryLong(1);
         boolean isLargeCommit = size - (size < frameCount ? 0 : frameCount) > thresholdFrameCount;
         if (pass == null || isLargeCommit) {
             maxFrameCount = 2 * size + thresholdFrameCount;
