@@ -13,14 +13,17 @@ final class HeapLimiter implements AutoCloseable {
     private static final long MIN_TIMEOUT_MILLIS = 125;
     private static final long MAX_TIMEOUT_MILLIS = 1_000;
 
-    private final Thread thread = Thread.ofPlatform().daemon().name("heap-limiter").start(HeapLimiter::limitHeap);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("heap-limiter").start(HeapLimiter::limitHeap);
 
     private static void limitHeap() {
         long limitBytes = MIN_LIMIT_BYTES;
         long timeoutMillis = MIN_TIMEOUT_MILLIS;
         try {
             while (true) {
-                timeoutMillis = awaitCollection(timeoutMillis) ? MIN_TIMEOUT_MILLIS : Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
+                timeoutMillis = awaitCollection(timeoutMillis)
+                        ? MIN_TIMEOUT_MILLIS
+                        : Math.min(MAX_TIMEOUT_MILLIS, 2 * timeoutMillis);
                 if (getUsedBytes() > limitBytes) {
                     System.gc();
                     long liveBytes = getUsedBytes();
@@ -41,10 +44,10 @@ final class HeapLimiter implements AutoCloseable {
     }
 
     private static long getUsedBytes() {
-return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-}
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
 
-@Override
+    @Override
     public void close() {
         thread.interrupt();
     }

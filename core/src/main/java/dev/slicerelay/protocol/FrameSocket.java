@@ -28,7 +28,7 @@ public final class FrameSocket implements AutoCloseable {
     }
 
     /** Several threads may call this, except for a chunk, which takes two writes. */
-public void writeMessage(Message message) throws IOException {
+    public void writeMessage(Message message) throws IOException {
         for (byte[] part : MessageCodec.encodeFrame(message)) {
             writeBytes(part);
         }

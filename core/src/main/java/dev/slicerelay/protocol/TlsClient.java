@@ -1,7 +1,6 @@
 package dev.slicerelay.protocol;
 
 import java.io.BufferedInputStream;
-
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;

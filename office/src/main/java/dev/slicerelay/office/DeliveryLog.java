@@ -1,16 +1,13 @@
 package dev.slicerelay.office;
 
-import java.io.FileOutputStream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.ConfigurationException;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 

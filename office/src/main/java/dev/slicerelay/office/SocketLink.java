@@ -11,25 +11,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link RelayLink} whose thread does every write that may block, and sends the heartbeats. The session's thread therefore
-* never blocks on a dead connection, and heartbeats continue while it applies a long delivery.
-*
-* <p>An acknowledgement usually bypasses the thread, whose wake-up costs more than the write. The relay starts a delivery
-* only after it has read the previous acknowledgement, so the socket's buffer holds at most what was written since then.
+ * never blocks on a dead connection, and heartbeats continue while it applies a long delivery.
+ *
+ * <p>An acknowledgement usually bypasses the thread, whose wake-up costs more than the write. The relay starts a delivery
+ * only after it has read the previous acknowledgement, so the socket's buffer holds at most what was written since then.
  */
 final class SocketLink implements RelayLink, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
 
     /** These many heartbeats and an acknowledgement fit the smallest socket buffer. */
-private static final int MAX_UNCONFIRMED_HEARTBEAT_COUNT = 2;
+    private static final int MAX_UNCONFIRMED_HEARTBEAT_COUNT = 2;
 
-private final FrameSocket socket;
+    private final FrameSocket socket;
 
     // Guarded by this.
     private final Queue<Message> queue = new ArrayDeque<>();
     private boolean stopped;
-private boolean queuedSinceAck;
-private int heartbeatCountSinceAck;
-private long lastWriteMillis;
+    private boolean queuedSinceAck;
+    private int heartbeatCountSinceAck;
+    private long lastWriteMillis;
 
     SocketLink(FrameSocket socket) {
         this.socket = socket;
@@ -43,20 +43,20 @@ private long lastWriteMillis;
     @Override
     public synchronized void send(Message message) {
         boolean isAck = message instanceof Message.Ack;
-if (stopped) {
-return;
-} else if (isAck && !queuedSinceAck && heartbeatCountSinceAck <= MAX_UNCONFIRMED_HEARTBEAT_COUNT) {
-lastWriteMillis = ConnectionLoop.getMonotonicMillis();
-writeMessage(message);
-} else {
-queue.add(message);
-notifyAll();
-}
-queuedSinceAck = !isAck;
-if (isAck) {
-heartbeatCountSinceAck = 0;
-}
-}
+        if (stopped) {
+            return;
+        } else if (isAck && !queuedSinceAck && heartbeatCountSinceAck <= MAX_UNCONFIRMED_HEARTBEAT_COUNT) {
+            lastWriteMillis = ConnectionLoop.getMonotonicMillis();
+            writeMessage(message);
+        } else {
+            queue.add(message);
+            notifyAll();
+        }
+        queuedSinceAck = !isAck;
+        if (isAck) {
+            heartbeatCountSinceAck = 0;
+        }
+    }
 
     @Override
     public synchronized boolean isWritable() {
@@ -91,40 +91,40 @@ heartbeatCountSinceAck = 0;
         try {
             for (Message message = takeMessage(); message != null; message = takeMessage()) {
                 writeMessage(message);
-}
-} catch (InterruptedException _) {
-Thread.currentThread().interrupt();
-} finally {
-stopWriter();
-}
-}
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            stopWriter();
+        }
+    }
 
-private void writeMessage(Message message) {
-try {
-socket.writeMessage(message);
-} catch (IOException e) {
-// The socket stays open: its reader meets the same failure, after any rejection that is still unread.
-LOG.debug("Cannot write to the relay", e);
-stopWriter();
-}
-}
+    private void writeMessage(Message message) {
+        try {
+            socket.writeMessage(message);
+        } catch (IOException e) {
+            // The socket stays open: its reader meets the same failure, after any rejection that is still unread.
+            LOG.debug("Cannot write to the relay", e);
+            stopWriter();
+        }
+    }
 
     /** Returns the next message, a heartbeat if none arrives in time, or null once stopped. */
     private synchronized @Nullable Message takeMessage() throws InterruptedException {
-while (queue.isEmpty() && !stopped) {
-long waitMillis = lastWriteMillis + Message.Heartbeat.INTERVAL_MILLIS - ConnectionLoop.getMonotonicMillis();
-if (waitMillis <= 0) {
-heartbeatCountSinceAck++;
-queue.add(new Message.Heartbeat(true));
-} else {
-wait(waitMillis);
-}
-}
+        while (queue.isEmpty() && !stopped) {
+            long waitMillis = lastWriteMillis + Message.Heartbeat.INTERVAL_MILLIS - ConnectionLoop.getMonotonicMillis();
+            if (waitMillis <= 0) {
+                heartbeatCountSinceAck++;
+                queue.add(new Message.Heartbeat(true));
+            } else {
+                wait(waitMillis);
+            }
+        }
         if (stopped) {
             return null;
         }
         notifyAll();
         lastWriteMillis = ConnectionLoop.getMonotonicMillis();
-return queue.remove();
+        return queue.remove();
     }
 }

@@ -1,19 +1,17 @@
 package dev.slicerelay.office;
 
-import java.util.AbstractSet;
-
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one delivery: in memory up to a limit, and in a temporary file beyond it. Not thread-safe. */
@@ -107,28 +105,30 @@ public final class Spool implements Iterable<Chunk> {
 
     Set<String> getTableNames(Schema schema) {
         return new TableNames(schema, (BitSet) tables.clone());
-}
+    }
 
-/** An unmodifiable view, which costs nothing unless a listener reads it. */
-private static final class TableNames extends AbstractSet<String> {
-private final Schema schema;
-private final BitSet tables;
+    /** An unmodifiable view, which costs nothing unless a listener reads it. */
+    private static final class TableNames extends AbstractSet<String> {
+        private final Schema schema;
+        private final BitSet tables;
 
-TableNames(Schema schema, BitSet tables) {
-this.schema = schema;
-this.tables = tables;
-}
+        TableNames(Schema schema, BitSet tables) {
+            this.schema = schema;
+            this.tables = tables;
+        }
 
-@Override
-public Iterator<String> iterator() {
-return tables.stream().mapToObj(table -> schema.getTable(table).getDisplayName()).iterator();
-}
+        @Override
+        public Iterator<String> iterator() {
+            return tables.stream()
+                    .mapToObj(table -> schema.getTable(table).getDisplayName())
+                    .iterator();
+        }
 
-@Override
-public int size() {
-return tables.cardinality();
-}
-}
+        @Override
+        public int size() {
+            return tables.cardinality();
+        }
+    }
 
     @Override
     public Iterator<Chunk> iterator() {

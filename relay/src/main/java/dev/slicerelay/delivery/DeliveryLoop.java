@@ -59,7 +59,7 @@ final class DeliveryLoop {
     private boolean comparedAllTables;
 
     private boolean pollPending;
-private long lastCommitNanos;
+    private long lastCommitNanos;
     private long sentRowCount;
     private long expectedRowCount;
 
@@ -75,7 +75,7 @@ private long lastCommitNanos;
             DeliveryPacer pacer,
             Auditor auditor) {
         this.runtime = runtime;
-lastCommitNanos = runtime.getNanos();
+        lastCommitNanos = runtime.getNanos();
         this.options = options;
         this.observer = observer;
         this.horizonWaiters = horizonWaiters;
@@ -135,11 +135,11 @@ lastCommitNanos = runtime.getNanos();
     }
 
     /** Returns when the loop was created, or last sent Commit. */
-long getLastCommitNanos() {
-return lastCommitNanos;
-}
+    long getLastCommitNanos() {
+        return lastCommitNanos;
+    }
 
-SessionStatus getStatus(String officeId, OfficeReport report, long silenceMillis) {
+    SessionStatus getStatus(String officeId, OfficeReport report, long silenceMillis) {
         return new SessionStatus(
                 officeId,
                 phase,

@@ -51,7 +51,7 @@ final class Session implements Link.Listener {
     private OfficeReport report;
     private long lastMessageNanos;
     private int pendingExceptionPages;
-private boolean reportedReady;
+    private boolean reportedReady;
     private boolean foreignHistory;
     private volatile SessionStatus status;
 
@@ -232,21 +232,21 @@ private boolean reportedReady;
     }
 
     /** A delivery replaces the heartbeat of a relay that stays ready. Returns the time until the next one is due. */
-private long sendHeartbeatIfDue() {
-boolean ready = readiness.isReady();
-if (ready && reportedReady && state instanceof Serving serving) {
-long idleNanos = nanoClock.getAsLong() - serving.loop().getLastCommitNanos();
-if (idleNanos < TICK_NANOS) {
-return TICK_NANOS - idleNanos;
-}
-}
-reportedReady = ready;
-link.send(new Message.Heartbeat(ready));
-link.flush();
-return TICK_NANOS;
-}
+    private long sendHeartbeatIfDue() {
+        boolean ready = readiness.isReady();
+        if (ready && reportedReady && state instanceof Serving serving) {
+            long idleNanos = nanoClock.getAsLong() - serving.loop().getLastCommitNanos();
+            if (idleNanos < TICK_NANOS) {
+                return TICK_NANOS - idleNanos;
+            }
+        }
+        reportedReady = ready;
+        link.send(new Message.Heartbeat(ready));
+        link.flush();
+        return TICK_NANOS;
+    }
 
-private boolean isGenerationReplaced() {
+    private boolean isGenerationReplaced() {
         return state instanceof Serving serving && !readiness.isCurrent(serving.generation());
     }
 

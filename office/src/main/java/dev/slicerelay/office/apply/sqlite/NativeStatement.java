@@ -94,16 +94,16 @@ final class NativeStatement {
     }
 
     /** Returns the value at {@code columnIndex}, from 0, of a query's only row. A result set would read the column names. */
-long queryLong(int columnIndex) throws SQLException {
-if (!database.execute(statement, null)) {
-throw new SQLException("the query returned no row");
-}
-long value = database.column_long(pointer, columnIndex);
-database.reset(pointer);
-return value;
-}
+    long queryLong(int columnIndex) throws SQLException {
+        if (!database.execute(statement, null)) {
+            throw new SQLException("the query returned no row");
+        }
+        long value = database.column_long(pointer, columnIndex);
+        database.reset(pointer);
+        return value;
+    }
 
-private static MethodHandle findBindMethod(String name, Class<?>... valueType) {
+    private static MethodHandle findBindMethod(String name, Class<?>... valueType) {
         try {
             return MethodHandles.privateLookupIn(NativeDB.class, MethodHandles.lookup())
                     .findVirtual(

@@ -109,12 +109,12 @@ final class SqliteDialect implements Dialect {
     public boolean pollExternalWrites() throws SQLException {
         long previous = dataVersion;
         dataVersion = prepareNative("PRAGMA data_version").queryLong(0);
-return dataVersion != previous;
-}
+        return dataVersion != previous;
+    }
 
-private NativeStatement prepareNative(String sql) throws SQLException {
-return new NativeStatement(session.prepareStatement(sql));
-}
+    private NativeStatement prepareNative(String sql) throws SQLException {
+        return new NativeStatement(session.prepareStatement(sql));
+    }
 
     /** SQLite only counts deferred violations, and decrements the count when an older orphan is deleted or repaired. */
     @Override
