@@ -31,7 +31,16 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        System.exit(runCommand(
+                new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
+    }
+
+    /** Runs the command that {@code arguments} name, and returns its exit status. */
+    public static int runCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
+        return createCommandLine(arguments.length == 0 ? "" : arguments[0])
+                .setOut(stdout)
+                .setErr(stderr)
+                .execute(arguments);
     }
 
     /** Builds only the subcommand {@code commandName} if there is one, which saves start-up time and memory. */
@@ -67,8 +76,6 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, Arguments::parseDuration)
                 .registerConverter(Endpoint.class, Endpoint::parse)
-                .setOut(new PrintWriter(System.out, true, UTF_8))
-                .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setParameterExceptionHandler((error, _) -> Errors.reportUsageError(error))
                 .setExecutionExceptionHandler((error, command, _) -> Errors.reportFailure(error, command));
     }

@@ -92,10 +92,6 @@ final class MainTest {
     }
 
     private int executeCommand(String command) {
-        String[] arguments = command.split(" ", -1);
-        return Main.createCommandLine(arguments[0])
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errors))
-                .execute(arguments);
+        return Main.runCommand(new PrintWriter(output), new PrintWriter(errors), command.split(" ", -1));
     }
 }

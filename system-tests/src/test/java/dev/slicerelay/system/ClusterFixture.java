@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.slicerelay.cli.Main;
+import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
@@ -18,6 +20,8 @@ import dev.slicerelay.testkit.history.HistoryChecker;
 import dev.slicerelay.testkit.history.OfficeObserver;
 import dev.slicerelay.testkit.oracle.SliceOracle;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -62,7 +66,16 @@ public final class ClusterFixture implements AfterEachCallback {
 
     public ClusterFixture(Database source) {
         this.source = source;
-        cluster = LocalCluster.create(Launcher.fromSystemProperty(), source);
+        cluster = LocalCluster.create(Launcher.fromSystemProperty(), ClusterFixture::runInProcess, source);
+    }
+
+    /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command. */
+    private static CommandResult runInProcess(List<String> arguments) {
+        StringWriter stdout = new StringWriter();
+        StringWriter stderr = new StringWriter();
+        int exitStatus =
+                Main.runCommand(new PrintWriter(stdout), new PrintWriter(stderr), arguments.toArray(String[]::new));
+        return new CommandResult(arguments, exitStatus, stdout.toString(), stderr.toString());
     }
 
     public Database getSource() {
@@ -123,7 +136,7 @@ public final class ClusterFixture implements AfterEachCallback {
         Awaitility.await()
                 .atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
-                .pollInterval(Duration.ofSeconds(2))
+                .pollInterval(Duration.ofMillis(500))
                 .dontCatchUncaughtExceptions()
                 .untilAsserted(() -> assertThat(readJson("parked", "list"))
                         .map(entry -> entry.path("state").asText() + " "
@@ -181,7 +194,8 @@ public final class ClusterFixture implements AfterEachCallback {
         String[] jsonArguments =
                 Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new);
         try {
-            return new ObjectMapper().readTree(cluster.runCommand(jsonArguments).stdout());
+            return new ObjectMapper()
+                    .readTree(cluster.runHelperCommand(jsonArguments).stdout());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

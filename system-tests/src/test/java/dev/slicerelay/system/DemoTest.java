@@ -1,15 +1,18 @@
 package dev.slicerelay.system;
 
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Launcher;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+@Order(1)
 class DemoTest {
     @Test
     void showsEachStepAndVerifiesEveryOffice() {
-        String output = Launcher.fromSystemProperty().run(List.of("demo")).requireSuccess();
+        String output =
+                Launcher.fromSystemProperty().runCommand(List.of("demo")).requireSuccess();
 
         assertThat(output)
                 .contains(

@@ -1,5 +1,6 @@
 package dev.slicerelay.system;
 
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.FileTrees;
@@ -10,6 +11,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** A short run of {@code tools/fault-test}, with every step of the reference scenario. */
+@Order(1)
 class FaultRunTest {
     @Test
     void officesHoldOnlyCommittedSlicesUnderRandomFaults() {

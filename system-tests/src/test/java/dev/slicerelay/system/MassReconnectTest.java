@@ -1,5 +1,6 @@
 package dev.slicerelay.system;
 
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.Office;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Every relay restarts under two current office processes and 200 embedded offices that need their first load. */
+@Order(1)
 class MassReconnectTest {
     private static final int EMPTY_OFFICE_COUNT = 200;
     private static final int DOCUMENT_COUNT = 300;

@@ -21,6 +21,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final int MAX_REPORTED_WARNINGS = 5;
 
     private final Launcher launcher;
+    private final CommandRunner helperRunner;
     private final Database source;
     private final Path directory;
     private final Path logDirectory;
@@ -29,8 +30,15 @@ public final class LocalCluster implements AutoCloseable {
     private final List<OfficeProcess> offices = new CopyOnWriteArrayList<>();
     private final List<TcpProxy> proxies = new CopyOnWriteArrayList<>();
 
-    private LocalCluster(Launcher launcher, Database source, Path directory, Path logDirectory, boolean isTemporary) {
+    private LocalCluster(
+            Launcher launcher,
+            CommandRunner helperRunner,
+            Database source,
+            Path directory,
+            Path logDirectory,
+            boolean isTemporary) {
         this.launcher = launcher;
+        this.helperRunner = helperRunner;
         this.source = source;
         this.directory = FileTrees.createDirectory(directory.toAbsolutePath());
         this.logDirectory = logDirectory;
@@ -40,13 +48,18 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Creates an empty cluster in a temporary directory, which {@link #close} deletes. */
     public static LocalCluster create(Launcher launcher, Database source) {
+        return create(launcher, launcher, source);
+    }
+
+    /** As {@link #create(Launcher, Database)}, but {@link #runHelperCommand} uses {@code helperRunner}. */
+    public static LocalCluster create(Launcher launcher, CommandRunner helperRunner, Database source) {
         Path directory = TemporaryDirectory.create("cluster").path();
-        return new LocalCluster(launcher, source, directory, directory.resolve("logs"), true);
+        return new LocalCluster(launcher, helperRunner, source, directory, directory.resolve("logs"), true);
     }
 
     /** Creates an empty cluster whose files remain after {@link #close}. Nodes reuse the files of an earlier run. */
     public static LocalCluster create(Launcher launcher, Database source, Path directory, Path logDirectory) {
-        return new LocalCluster(launcher, source, directory, logDirectory, false);
+        return new LocalCluster(launcher, launcher, source, directory, logDirectory, false);
     }
 
     public Database getSource() {
@@ -75,19 +88,28 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Runs {@code slicerelay ARGUMENTS --source URL}. */
     public CommandResult runCommand(String... arguments) {
-        return launcher.run(Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
-                .toList());
+        return launcher.runCommand(appendSource(arguments));
+    }
+
+    /** As {@link #runCommand}, for a command that prepares or polls the cluster and is not itself under test. */
+    public CommandResult runHelperCommand(String... arguments) {
+        return helperRunner.runCommand(appendSource(arguments));
+    }
+
+    private List<String> appendSource(String... arguments) {
+        return Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
+                .toList();
     }
 
     /** Runs {@code init} with the text of a rules file, and throws if it fails. */
     public void installRules(String rulesText) {
         Path rulesFile = FileTrees.writeText(directory.resolve("rules.yaml"), rulesText);
-        runCommand("init", "--rules", rulesFile.toString()).requireSuccess();
+        runHelperCommand("init", "--rules", rulesFile.toString()).requireSuccess();
     }
 
     /** Creates the token of every office with one command, which saves a command for each office started later. */
     public void createAllTokens() {
-        runCommand(
+        runHelperCommand(
                         "token",
                         "create",
                         "--all",
@@ -153,7 +175,7 @@ public final class LocalCluster implements AutoCloseable {
         Path createdFile = directory.resolve("tokens").resolve(officeId + ".token");
         return Files.exists(createdFile)
                 ? FileTrees.readText(createdFile)
-                : runCommand("token", "create", "--office", officeId).requireSuccess();
+                : runHelperCommand("token", "create", "--office", officeId).requireSuccess();
     }
 
     /** Starts a proxy to the loopback port {@code targetPort}, which closes with this cluster. */
@@ -167,7 +189,7 @@ public final class LocalCluster implements AutoCloseable {
     public void waitForOffices(List<OfficeProcess> awaitedOffices) {
         List<String> arguments = new ArrayList<>(List.of("wait", "--timeout", WAIT_TIMEOUT));
         awaitedOffices.forEach(office -> arguments.addAll(List.of("--office", office.getOfficeId())));
-        CommandResult result = runCommand(arguments.toArray(String[]::new));
+        CommandResult result = runHelperCommand(arguments.toArray(String[]::new));
         if (result.exitStatus() != 0) {
             throw new IllegalStateException("wait failed: " + result.stdout() + result.stderr() + formatLogTails());
         }

@@ -40,7 +40,7 @@ public final class Product implements AutoCloseable {
     /** Runs {@code slicerelay ARGUMENTS --source URL}. */
     public CommandResult runCommand(String... arguments) {
         return getLauncher()
-                .run(Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
+                .runCommand(Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
                         .toList());
     }
 

@@ -124,7 +124,7 @@ public final class SourceHost implements AutoCloseable {
                 Figures.createObject().put("generateSeconds", Figures.measureSeconds(() -> generateRows(dataset)));
         Path rulesFile = FileTrees.writeText(server.getLogFile().resolveSibling("rules.yaml"), Dataset.readRules());
         // The launcher builds its checkout on first use.
-        product.getLauncher().run(List.of("--help")).requireSuccess();
+        product.getLauncher().runCommand(List.of("--help")).requireSuccess();
         return times.put(
                 "initSeconds",
                 Figures.measureSeconds(() -> product.runCommand("init", "--rules", rulesFile.toString())
