@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** A narrated run of a whole cluster on this machine, under Finvale traffic. Each step checks what it reports. */
+/** A scripted run of a whole cluster on this machine, under Finvale traffic. Each step checks what it reports. */
 public final class Demo {
     private static final Scale SCALE = new Scale(1, 200_000, 12, 1, 10_000, 8, 2);
     private static final PeakLoad.Settings LOAD = new PeakLoad.Settings(500, 20, 8);

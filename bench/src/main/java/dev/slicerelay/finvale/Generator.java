@@ -186,7 +186,7 @@ public final class Generator {
                 : _ -> 1 + random.nextLong(parentCount);
     }
 
-    /** Price order is unrelated to product order; sorted products would flatter compression and index writes. */
+    /** Price order is unrelated to product order; sorted products would make compression and index writes unrealistically efficient. */
     private static LongUnaryOperator shuffleProducts(PriceList list, SplittableRandom random) {
         List<Long> products = IntStream.range(0, list.priceCount())
                 .mapToObj(list::getProductId)

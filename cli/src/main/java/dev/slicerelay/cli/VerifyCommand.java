@@ -37,7 +37,7 @@ final class VerifyCommand extends SourceCommand {
     @Option(names = "--repair", description = "Wait until the rows that differ are corrected, and then exit with 0.")
     private boolean repair;
 
-    private enum Verdict {
+    private enum Outcome {
         EXACT,
         REPAIRED,
         DIFFERENT,
@@ -48,7 +48,7 @@ final class VerifyCommand extends SourceCommand {
 
     private record OfficeResult(
             String office,
-            Verdict result,
+            Outcome result,
             long rowCount,
             long exceptionCount,
             long differenceCount,
@@ -74,7 +74,7 @@ final class VerifyCommand extends SourceCommand {
         }
         boolean exact = !results.isEmpty()
                 && results.stream()
-                        .allMatch(office -> office.result() == Verdict.EXACT || office.result() == Verdict.REPAIRED);
+                        .allMatch(office -> office.result() == Outcome.EXACT || office.result() == Outcome.REPAIRED);
         List<String> skipped = officeIds.isEmpty() ? listOffices(fleet, false) : List.of();
         printResult(
                 new Result(exact, results, skipped),
@@ -97,15 +97,14 @@ final class VerifyCommand extends SourceCommand {
     private OfficeResult verifyOffice(RelayCommands relays, FleetStatus fleet, String officeId) {
         try {
             RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);
-            Verdict verdictIfDifferent = verification.repaired() ? Verdict.REPAIRED : Verdict.DIFFERENT;
+            Outcome outcomeIfDifferent = verification.repaired() ? Outcome.REPAIRED : Outcome.DIFFERENT;
             return new OfficeResult(
                     officeId,
-                    verification.differenceCount() == 0 ? Verdict.EXACT : verdictIfDifferent,
+                    verification.differenceCount() == 0 ? Outcome.EXACT : outcomeIfDifferent,
                     verification.rowCount(),
-                    fleet.offices().stream()
-                            .filter(office -> office.office().equals(officeId))
-                            .mapToLong(office -> office.parkedCount() + office.heldCount() + office.retainedCount())
-                            .sum(),
+                    fleet.findOffice(officeId)
+                            .map(OfficeStatus::countExceptions)
+                            .orElse(0L),
                     verification.differenceCount(),
                     verification.differences().stream()
                             .map(row -> new RowDifference(
@@ -113,7 +112,7 @@ final class VerifyCommand extends SourceCommand {
                             .toList(),
                     "");
         } catch (IOException e) {
-            return new OfficeResult(officeId, Verdict.FAILED, 0, 0, 0, List.of(), String.valueOf(e.getMessage()));
+            return new OfficeResult(officeId, Outcome.FAILED, 0, 0, 0, List.of(), String.valueOf(e.getMessage()));
         }
     }
 

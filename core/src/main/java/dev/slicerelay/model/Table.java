@@ -25,7 +25,7 @@ public record Table(
         indexes = List.copyOf(indexes);
     }
 
-    /** Returns the name as the rules file spells it: qualified only outside {@code public}. */
+    /** Returns the name in the rules file's syntax: qualified only outside {@code public}. */
     public String getDisplayName() {
         return namespace.equals("public") ? name : namespace + "." + name;
     }

@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A question about a set of rows. The top {@code n} bits of a key's hash are its bucket at depth {@code n}.
+ * A query about a set of rows. The top {@code n} bits of a key's hash are its bucket at depth {@code n}.
  *
  * @param scopes answered in order
- * @param expectsDifferences whether later queries about the same tables are likely, so that caching their hashes pays off
+ * @param expectsDifferences whether later queries about the same tables are likely, so that caching their hashes saves time
  */
 public record InventoryQuery(List<Scope> scopes, boolean expectsDifferences) {
     /** The {@link Scope#splitBits} value that asks for each row's key and hash. */

@@ -27,7 +27,7 @@ final class FailoverPolicy {
     /** More than one heartbeat interval, so that a single heartbeat moves no office. */
     private static final long UNREADY_GRACE_MILLIS = 900;
 
-    /** How long an unready relay that still delivers keeps its offices. One that stays behind must not keep them for good. */
+    /** How long an unready relay that still delivers keeps its offices. One that stays behind must not keep them indefinitely. */
     private static final long DELIVERING_UNREADY_GRACE_MILLIS = 30_000;
 
     private static final long DELIVERING_TIMEOUT_MILLIS = 3_000;

@@ -83,7 +83,7 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
         return fleet;
     }
 
-    Optional<OfficeStatus> findOffice(String officeId) {
+    public Optional<OfficeStatus> findOffice(String officeId) {
         return offices.stream()
                 .filter(office -> office.office().equals(officeId))
                 .findFirst();

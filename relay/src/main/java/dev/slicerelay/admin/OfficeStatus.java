@@ -36,7 +36,7 @@ public record OfficeStatus(
     /** An office that moves to another relay closes one session before it opens the next. This bounds the gap. */
     static final long HANDOVER_TIMEOUT_MILLIS = 3_000;
 
-    /** Orders the offices that need attention first. Lag counts in whole seconds, so the order of current offices is stable. */
+    /** Orders offices by descending severity. Lag counts in whole seconds, so the order of current offices is stable. */
     static final Comparator<OfficeStatus> WORST_FIRST = Comparator.comparing(OfficeStatus::state)
             .thenComparingLong(office -> -office.parkedCount())
             .thenComparingLong(office -> -office.lagMillis() / 1000)
@@ -79,6 +79,10 @@ public record OfficeStatus(
                 report.expectedRowCount(),
                 report.repairedRowCount(),
                 report.error());
+    }
+
+    public long countExceptions() {
+        return parkedCount + heldCount + retainedCount;
     }
 
     boolean mayBeInHandover() {

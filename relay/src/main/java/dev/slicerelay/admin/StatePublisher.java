@@ -30,12 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
     private static final String POLL_SOURCE = FileOperations.readResource(StatePublisher.class, "poll-source.sql");
-    private static final String STORE_RELAY = FileOperations.readResource(StatePublisher.class, "store-relay.sql");
     private static final long POLL_INTERVAL_MILLIS = 200;
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
-    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
     private static final int NETWORK_TIMEOUT_MILLIS = 10_000;
 
@@ -51,11 +48,9 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
 
     // Owned by the publisher's thread.
     private final SessionTable sessions;
-    private @Nullable StoredRelay storedRelay;
+    private final RelayTable relayTable;
 
     private record ClosedSession(SessionStatus status, long nanos) {}
-
-    private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
 
     private record SourcePoll(long clockOffsetMicros, long awaitedHorizon, long relayLagMillis) {}
 
@@ -65,6 +60,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         relay = advertised.toString();
         exceptions = new ExceptionQueue(relay);
         sessions = new SessionTable(relay);
+        relayTable = new RelayTable(relay, statistics);
     }
 
     /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
@@ -144,12 +140,12 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             }
             publishChanges(connection, operations, false);
         } catch (SQLException | RuntimeException e) {
-            if (storedRelay != null || e instanceof RuntimeException) {
+            if (relayTable.isStored() || e instanceof RuntimeException) {
                 // The message of a failed batch quotes its statement, with the values of rows.
                 Throwable cause = e instanceof BatchUpdateException && e.getCause() != null ? e.getCause() : e;
                 LOG.warn("Cannot publish the relay's state, will retry: {}", cause.getMessage());
             }
-            storedRelay = null;
+            relayTable.markUnstored();
         }
     }
 
@@ -172,7 +168,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         operations.listSessions().forEach(status -> updateSession(status, running, nanos));
         sessions.closeOtherSessions(
                 nanos, !stopping && state.ready() && operations.getState().ready());
-        storeRelayIfDue(connection, state, poll, running);
+        relayTable.storeRelayIfDue(connection, state, poll.relayLagMillis(), poll.awaitedHorizon(), running);
         sessions.storeDueSessions(connection, poll.awaitedHorizon(), poll.clockOffsetMicros());
     }
 
@@ -182,30 +178,5 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
                 SessionReport.of(status, exceptions.getStoredCount(status.officeId())),
                 connected,
                 nanos);
-    }
-
-    private void storeRelayIfDue(
-            Connection connection, RelayOperations.RelayState state, SourcePoll poll, boolean running)
-            throws SQLException {
-        long nanos = System.nanoTime();
-        long deliveredRowCount = statistics.getRowCount();
-        RelayReport report = new RelayReport(state, poll.relayLagMillis(), 0, 0);
-        if (storedRelay != null && running) {
-            RelayOperations.RelayState storedState = storedRelay.report().state();
-            long elapsedNanos = nanos - storedRelay.nanos();
-            report = new RelayReport(
-                    state,
-                    poll.relayLagMillis(),
-                    Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
-                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos));
-            boolean reachedHorizon = storedState.position().horizon() < poll.awaitedHorizon()
-                    && poll.awaitedHorizon() <= state.position().horizon();
-            long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;
-            if (state.ready() == storedState.ready() && !reachedHorizon && elapsedNanos < intervalNanos) {
-                return;
-            }
-        }
-        Sql.executeUpdate(connection, STORE_RELAY, relay, Json.formatValue(report), running);
-        storedRelay = new StoredRelay(report, deliveredRowCount, nanos);
     }
 }

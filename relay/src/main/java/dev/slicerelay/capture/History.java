@@ -7,7 +7,7 @@ import java.util.Map;
  * The horizons that the source has issued, including pruned ones.
  *
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
- * @param acceptedMicros when an operator last accepted this history in place of all earlier ones, or 0
+ * @param acceptedMicros when an operator last accepted this history as the replacement of all earlier ones, or 0
  */
 public record History(Map<Long, Long> lastHorizons, long acceptedMicros) {
     public History {

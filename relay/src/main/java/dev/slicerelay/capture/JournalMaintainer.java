@@ -86,7 +86,7 @@ final class JournalMaintainer implements AutoCloseable {
         reading = false;
     }
 
-    /** Leases the latest horizon immediately, in place of the checkpoint that the rebuild discards. */
+    /** Leases the latest horizon immediately, instead of the checkpoint that the rebuild discards. */
     void beginRebuild(Connection connection) throws SQLException {
         durableProgress = null;
         beginRead(Sql.queryRows(

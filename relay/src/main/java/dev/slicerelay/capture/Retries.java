@@ -26,13 +26,13 @@ final class Retries {
 
     /** Returns the first successful result of {@code attempt}, or throws its last conflict after {@code timeout}. */
     static <T> T retryConflicts(Duration timeout, Attempt<T> attempt) throws SQLException {
-        long deadline = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (int failureCount = 0; ; failureCount++) {
             try {
                 return attempt.runAttempt(failureCount);
             } catch (SQLException e) {
                 if (!isConflict(e)
-                        || (System.nanoTime() - deadline >= 0 && failureCount >= getMinimumRetryCount(e))
+                        || (System.nanoTime() - deadlineNanos >= 0 && failureCount >= getMinimumRetryCount(e))
                         || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }

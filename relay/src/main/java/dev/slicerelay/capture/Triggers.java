@@ -35,7 +35,7 @@ final class Triggers {
         return definition.schema().tables().stream().mapToLong(Table::id).toArray();
     }
 
-    /** Returns the SQL names of those {@code tableIds} whose trigger is missing, disabled or unfit for a column type. */
+    /** Returns the SQL names of those {@code tableIds} whose trigger is missing, disabled or incompatible with a column type. */
     static List<String> findUncapturedTables(Connection connection, long[] tableIds) throws SQLException {
         return Sql.queryRows(connection, READ_UNCAPTURED_TABLES, row -> row.getString(1), (Object) tableIds);
     }

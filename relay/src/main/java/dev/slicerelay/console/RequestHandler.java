@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the first request of a connection on a virtual thread, and closes the connection. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close has no other remedy than the close itself.
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close needs no handling beyond the close itself.
 final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(RequestHandler.class);
     private static final long REQUEST_TIMEOUT_SECONDS = 10;

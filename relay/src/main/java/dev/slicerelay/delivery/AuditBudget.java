@@ -35,16 +35,16 @@ final class AuditBudget {
 
     /** Returns whether an audit may start now. Audits that offices request have a budget of their own. */
     synchronized boolean tryReserve(boolean requested, long officeRowCount) {
-        long now = nanoClock.getAsLong();
-        if (now - (requested ? nextRequestedNanos : nextRoutineNanos) < 0) {
+        long nowNanos = nanoClock.getAsLong();
+        if (nowNanos - (requested ? nextRequestedNanos : nextRoutineNanos) < 0) {
             return false;
         }
-        long cost = storedRowCount * SCAN_NANOS_PER_STORED_ROW
+        long costNanos = storedRowCount * SCAN_NANOS_PER_STORED_ROW
                 + Math.clamp(officeRowCount, 0, storedRowCount) * HASH_NANOS_PER_OFFICE_ROW;
         if (requested) {
-            nextRequestedNanos = now + cost * REQUESTED_DUTY_DIVISOR;
+            nextRequestedNanos = nowNanos + costNanos * REQUESTED_DUTY_DIVISOR;
         } else {
-            nextRoutineNanos = now + cost * ROUTINE_DUTY_DIVISOR;
+            nextRoutineNanos = nowNanos + costNanos * ROUTINE_DUTY_DIVISOR;
         }
         return true;
     }

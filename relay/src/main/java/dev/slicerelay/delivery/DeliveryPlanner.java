@@ -45,7 +45,7 @@ final class DeliveryPlanner {
                 new Reconciliation(generation, officeId, from, idGenerator.getAsLong(), alteredTables));
     }
 
-    /** Takes ownership of {@code plan}, which is too small to be worth resuming. */
+    /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */
     Work createInlineTransfer(Position from, Plan plan) {
         return createTransfer(from, Transfer.INLINE_ID, Phase.LIVE, plan);
     }

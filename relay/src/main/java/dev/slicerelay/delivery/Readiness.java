@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which generation a relay serves, and how recently it was current with the source. The capture thread writes; any reads. */
 final class Readiness {
-    /** How long after its last confirmation from the source a relay tells offices to fail over. */
+    /** How long after its last confirmation from the source a relay reports that it is not ready. */
     private static final long READY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final LongSupplier nanoClock;

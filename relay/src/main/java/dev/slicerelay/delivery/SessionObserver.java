@@ -3,7 +3,7 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.protocol.Message;
 import java.util.concurrent.CompletableFuture;
 
-/** Receives what sessions learn about offices. Called on link threads, so no method may block. */
+/** Receives the events of sessions. Called on link threads, so no method may block. */
 public interface SessionObserver {
     /** Stores one page of an office's exception list. The session limits the pages whose result is incomplete. */
     CompletableFuture<Void> storeExceptions(String officeId, Message.ExceptionPage page);

@@ -16,7 +16,7 @@ import java.util.OptionalLong;
  * is appended, so the delivery always ends at a horizon that is no older than the connection.
  */
 final class Transfer implements AutoCloseable {
-    /** The id of a transfer that is too small to be worth resuming. */
+    /** The id of a transfer that is small enough to resend instead of resuming. */
     static final long INLINE_ID = 0;
 
     private final Generation generation;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the difference between a {@link SliceView} and a remote set of rows, with traffic that follows its size. It merges
- * the questions of each {@link TableComparison} into queries with answers of bounded size. Not thread-safe.
+ * the scopes of each {@link TableComparison} into queries with answers of bounded size. Not thread-safe.
  */
 public final class Comparison implements AutoCloseable {
     static final int MAX_ANSWER_ENTRY_COUNT = 1 << 19;

@@ -8,24 +8,24 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of one log segment for one set of offices, the audience, in horizon order.
+ * The events of one log segment for one set of offices, the recipient set, in horizon order.
  *
- * <p>An event is stored once however many offices it concerns, and an office reads only the partitions whose audience
+ * <p>An event is stored once however many offices it concerns, and an office reads only the partitions whose recipient set
  * includes it. Rows with nearly unique sets, such as the products of a moved list, share a partition in which each event
- * carries one bit for each office of the audience.
+ * carries one bit for each office of the recipient set.
  */
 final class LogPartition {
     private final int[] slots;
-    private final long[] audience;
+    private final long[] recipients;
     private final ByteWriter data = new ByteWriter();
     private long lastHorizon;
 
-    LogPartition(BitSet audience) {
-        this.audience = audience.toLongArray();
-        slots = audience.stream().toArray();
+    LogPartition(BitSet recipients) {
+        this.recipients = recipients.toLongArray();
+        slots = recipients.stream().toArray();
     }
 
-    /** Returns the audience in ascending order. An office's index in it is its rank. */
+    /** Returns the recipient set in ascending order. An office's index in it is its rank. */
     int[] getSlots() {
         return slots;
     }
@@ -34,7 +34,7 @@ final class LogPartition {
         return data;
     }
 
-    /** Appends an event for the offices in {@code subset}, or for the whole audience if that is null. */
+    /** Appends an event for the offices in {@code subset}, or for the whole recipient set if that is null. */
     void appendEvent(LogEvent event, long @Nullable [] subset) {
         event.writeTo(data, lastHorizon);
         lastHorizon = event.horizon();
@@ -44,9 +44,9 @@ final class LogPartition {
         }
         long pending = 0;
         int pendingBits = 0;
-        for (int word = 0; word < audience.length; word++) {
-            long bits = Long.compress(subset[word], audience[word]);
-            int bitCount = Long.bitCount(audience[word]);
+        for (int word = 0; word < recipients.length; word++) {
+            long bits = Long.compress(subset[word], recipients[word]);
+            int bitCount = Long.bitCount(recipients[word]);
             pending |= bits << pendingBits;
             if (pendingBits + bitCount >= Long.SIZE) {
                 data.writeFixedLong(pending);
@@ -63,14 +63,14 @@ final class LogPartition {
     static final class Cursor {
         private final byte[] data;
         private final ByteReader input;
-        private final int audienceSize;
+        private final int recipientCount;
         private final int rank;
         private long horizon;
         private @Nullable LogEvent event;
 
-        Cursor(byte[] data, int audienceSize, int rank) {
+        Cursor(byte[] data, int recipientCount, int rank) {
             this.data = data;
-            this.audienceSize = audienceSize;
+            this.recipientCount = recipientCount;
             this.rank = rank;
             input = new ByteReader(data);
         }
@@ -84,7 +84,7 @@ final class LogPartition {
                 event = LogEvent.readFrom(input, horizon);
                 horizon = event.horizon();
                 if (!input.readBoolean()
-                        || (data[input.skip(Math.ceilDiv(audienceSize, Byte.SIZE)) + (rank >> 3)] & (1 << (rank & 7)))
+                        || (data[input.skip(Math.ceilDiv(recipientCount, Byte.SIZE)) + (rank >> 3)] & (1 << (rank & 7)))
                                 != 0) {
                     return true;
                 }

@@ -80,16 +80,16 @@ final class MembershipLog {
         position = next;
     }
 
-    synchronized boolean hasPartition(BitSet audience) {
-        return openPartitions.containsKey(audience);
+    synchronized boolean hasPartition(BitSet recipients) {
+        return openPartitions.containsKey(recipients);
     }
 
-    /** Appends an event. The caller must not modify {@code audience} afterwards. */
-    synchronized void appendEvent(LogEvent event, BitSet audience, long @Nullable [] subset) {
+    /** Appends an event. The caller must not modify {@code recipients} afterwards. */
+    synchronized void appendEvent(LogEvent event, BitSet recipients, long @Nullable [] subset) {
         if (openBytes >= options.segmentBytes()) {
             sealSegment(false);
         }
-        LogPartition partition = openPartitions.computeIfAbsent(audience, LogPartition::new);
+        LogPartition partition = openPartitions.computeIfAbsent(recipients, LogPartition::new);
         int oldSize = partition.getData().size();
         partition.appendEvent(event, subset);
         openBytes += (long) partition.getData().size()

@@ -16,7 +16,7 @@ final class MembershipRecorder {
     /** The number of new wide partitions after which a table's remaining events in a batch share one. */
     private static final int MAX_NEW_PARTITION_COUNT = 64;
 
-    private static final int MAX_NARROW_AUDIENCE_SIZE = 2;
+    private static final int MAX_NARROW_RECIPIENT_COUNT = 2;
 
     /** The number of entries whose sets and images stay cached while both kinds of event are derived. */
     private static final int WINDOW_SIZE = 1024;
@@ -31,10 +31,10 @@ final class MembershipRecorder {
     private final long[] excluded;
     private int lastOldSet = OfficeSets.EMPTY;
     private int lastNewSet = OfficeSets.EMPTY;
-    private BitSet lastAudience = new BitSet();
+    private BitSet lastRecipients = new BitSet();
     private int lastTable = -1;
     private int newPartitionCount;
-    private BitSet sharedAudience = new BitSet();
+    private BitSet sharedRecipients = new BitSet();
 
     private MembershipRecorder(
             MembershipLog log, Slices slices, int slotLimit, ChangeSet changes, long horizon, LogEvent.Kind kind) {
@@ -51,10 +51,12 @@ final class MembershipRecorder {
     static void recordBatch(MembershipLog log, Slices slices, int slotLimit, Position position, ChangeSet changes) {
         log.beginBatch(position);
         for (int slot : changes.getToggledSlots()) {
-            BitSet audience = new BitSet();
-            audience.set(slot);
+            BitSet recipients = new BitSet();
+            recipients.set(slot);
             log.appendEvent(
-                    new LogEvent(position.horizon(), LogEvent.Kind.OFFICE_TOGGLED, 0, new byte[0], 0), audience, null);
+                    new LogEvent(position.horizon(), LogEvent.Kind.OFFICE_TOGGLED, 0, new byte[0], 0),
+                    recipients,
+                    null);
         }
         MembershipRecorder gains =
                 new MembershipRecorder(log, slices, slotLimit, changes, position.horizon(), LogEvent.Kind.GAIN);
@@ -88,15 +90,15 @@ final class MembershipRecorder {
         if (table != lastTable) {
             lastTable = table;
             newPartitionCount = 0;
-            sharedAudience = new BitSet();
+            sharedRecipients = new BitSet();
         }
         Table definition = slices.getDefinition().schema().getTable(table);
         RowImages images = slices.getImages();
         RowReader reader = new RowReader(definition.columns());
         boolean hasWindowUnion = false;
         for (int entry = start; entry < end; entry++) {
-            BitSet audience = findAudience(entry);
-            if (audience == null) {
+            BitSet recipients = findRecipients(entry);
+            if (recipients == null) {
                 continue;
             }
             long address = changes.getOldAddress(entry);
@@ -106,36 +108,36 @@ final class MembershipRecorder {
                     table,
                     RowWriter.encodeKey(definition, reader.wrap(images.readImage(address))),
                     kind == LogEvent.Kind.LOSS ? images.getCreatedHorizon(address) : 0);
-            if (audience.cardinality() <= MAX_NARROW_AUDIENCE_SIZE
-                    || log.hasPartition(audience)
+            if (recipients.cardinality() <= MAX_NARROW_RECIPIENT_COUNT
+                    || log.hasPartition(recipients)
                     || ++newPartitionCount <= MAX_NEW_PARTITION_COUNT) {
-                log.appendEvent(event, audience, null);
+                log.appendEvent(event, recipients, null);
             } else {
                 if (!hasWindowUnion) {
                     BitSet union = new MembershipRecorder(log, slices, slotLimit, changes, horizon, kind)
-                            .computeAudienceUnion(entry, end);
-                    union.or(sharedAudience);
-                    sharedAudience = union;
+                            .computeRecipientUnion(entry, end);
+                    union.or(sharedRecipients);
+                    sharedRecipients = union;
                     hasWindowUnion = true;
                 }
-                log.appendEvent(event, sharedAudience, offices);
+                log.appendEvent(event, sharedRecipients, offices);
             }
         }
     }
 
-    private BitSet computeAudienceUnion(int start, int end) {
+    private BitSet computeRecipientUnion(int start, int end) {
         BitSet union = new BitSet();
         for (int entry = start; entry < end; entry++) {
-            BitSet audience = findAudience(entry);
-            if (audience != null) {
-                union.or(audience);
+            BitSet recipients = findRecipients(entry);
+            if (recipients != null) {
+                union.or(recipients);
             }
         }
         return union;
     }
 
     /** Returns the offices for which the entry is an event, or null if none. They are left in {@code offices} too. */
-    private @Nullable BitSet findAudience(int entry) {
+    private @Nullable BitSet findRecipients(int entry) {
         int oldSet = changes.getOldSet(entry);
         int newSet = changes.getNewSet(entry);
         if (oldSet == newSet || changes.getOldAddress(entry) == RowImages.ABSENT) {
@@ -150,8 +152,8 @@ final class MembershipRecorder {
                 offices[word] &= ~excluded[word];
             }
             offices[offices.length - 1] &= (1L << slotLimit) - 1;
-            lastAudience = BitSet.valueOf(offices);
+            lastRecipients = BitSet.valueOf(offices);
         }
-        return lastAudience.isEmpty() ? null : lastAudience;
+        return lastRecipients.isEmpty() ? null : lastRecipients;
     }
 }

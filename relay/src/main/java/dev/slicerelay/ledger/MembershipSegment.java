@@ -78,7 +78,7 @@ record MembershipSegment(
         }
     }
 
-    /** Reads only the partitions whose audience includes {@code slot}. */
+    /** Reads only the partitions whose recipient set includes {@code slot}. */
     List<LogPartition.Cursor> openCursors(int slot) throws IOException {
         List<LogPartition.Cursor> cursors = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(file)) {

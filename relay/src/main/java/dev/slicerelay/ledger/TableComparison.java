@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It descends a tree of key hash buckets: the whole table, up to 2^{@value #MIDDLE_DEPTH} buckets, and leaves of at least
  * {@value #LEAF_ROW_COUNT} rows on average. The remote row count sets the depth of the leaves, so the first scan computes
  * their digests, whose sums are those of the other levels. The second scan finds the rows of the differing leaves, which
- * are compared by key. A table that is empty on the remote side needs no further question.
+ * are compared by key. A table that is empty on the remote side needs no further query.
  */
 final class TableComparison {
     private static final int LEAF_ROW_COUNT = 8;
@@ -134,7 +134,7 @@ final class TableComparison {
         return sum;
     }
 
-    /** Returns the questions about the differing buckets, which have {@code depth}. */
+    /** Returns the query scopes of the differing buckets, which have {@code depth}. */
     private List<PendingScope> createScopes(int depth) {
         int[] buckets = differentBuckets.stream().toArray();
         boolean listsKeys = depth == leafDepth || differentRowCount <= ALWAYS_LISTED_ROW_COUNT;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertised the address at which commands reach this relay; null derives it from {@code listen}
  * @param http the address of the console, metrics and health checks, if any
- * @param logRetention how long an office can stay dark and still be caught up without a reconciliation
+ * @param logRetention how long an office can stay offline and still be caught up without a reconciliation
  * @param journalRetention how long a stopped relay keeps the source from reclaiming the journal
  */
 public record RelayOptions(

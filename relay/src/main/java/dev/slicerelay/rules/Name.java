@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A table name, column name or key as the rules file spells it, with its line. */
+/** A table name, column name or key as written in the rules file, with its line. */
 record Name(String text, int line) {
     private static final Pattern ASCII_UPPER_CASE = Pattern.compile("[A-Z]+");
 

@@ -59,7 +59,7 @@ final class MirrorChecker {
         unreleasedBatches.add(new Batch(horizon, changeSet, expected));
     }
 
-    /** Checks and then forgets the batches up to {@code horizon}. */
+    /** Checks and then discards the batches up to {@code horizon}. */
     void releaseHorizons(long horizon) {
         while (!unreleasedBatches.isEmpty() && unreleasedBatches.getFirst().horizon() <= horizon) {
             Batch batch = unreleasedBatches.removeFirst();

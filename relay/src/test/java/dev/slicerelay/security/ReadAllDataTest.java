@@ -13,7 +13,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What a member of {@code pg_read_all_data} can learn from the schema {@code slicerelay}. */
+/** What a member of {@code pg_read_all_data} can read from the schema {@code slicerelay}. */
 class ReadAllDataTest {
     private static final List<String> HIDDEN_RELATIONS =
             List.of("security", "tls_identity", "credential", "journal_0", "journal", "exception_page");

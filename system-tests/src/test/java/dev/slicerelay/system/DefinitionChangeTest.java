@@ -26,9 +26,9 @@ final class DefinitionChangeTest {
     void darkOfficesCrossSeveralChangesAndRelayRestart() {
         fixture.startCluster(RULES, 1);
         RelayProcess relay = cluster.getRelays().getFirst();
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
 
-        // The dark offices keep their values of these two columns, which the relay has lost and never sees change.
+        // The offline offices keep their values of these two columns, which the relay has lost and never sees change.
         fixture.installRules(RULES.replace("tables:", "tables:\n  account: {exclude_columns: [remark]}"));
         fixture.applyChanges("UPDATE account SET remark = NULL WHERE id < 20; DELETE FROM price WHERE id < 30");
         fixture.installRules(RULES.replace("closed_on IS NULL", "id > 8"));
@@ -44,7 +44,7 @@ final class DefinitionChangeTest {
         fixture.getOffices().forEach(OfficeProcess::kill);
         relay.stop();
         relay.start();
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
 
         assertThat(countBuilds(relay)).isOne();
         cluster.runCommand("verify").requireSuccess();
@@ -56,7 +56,7 @@ final class DefinitionChangeTest {
         fixture.startCluster(RULES, 2);
         RelayProcess first = cluster.getRelays().getFirst();
         RelayProcess second = cluster.getRelays().getLast();
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
 
         second.pause();
         fixture.applyChanges("ALTER TABLE account DROP remark", "ALTER TABLE price ADD note text DEFAULT 'new'");
@@ -66,7 +66,7 @@ final class DefinitionChangeTest {
         second.kill();
         first.start();
         fixture.applyChanges("UPDATE account SET branch_id = 1 + branch_id % 4");
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.FileTrees;
@@ -8,6 +7,7 @@ import dev.slicerelay.testkit.TemporaryDirectory;
 import dev.slicerelay.testkit.faults.FaultTestCommand;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** A short run of {@code tools/fault-test}, with every step of the reference scenario. */

@@ -25,17 +25,17 @@ class RetentionTest {
     private final LocalCluster cluster = fixture.getCluster();
 
     @Test
-    void darkOfficeAndPausedRelayOutlastTheJournal() {
+    void offlineOfficeAndPausedRelayOutlastTheJournal() {
         ShopSchema.install(fixture);
         RelayProcess running = cluster.startRelay(SHORT_RETENTION);
-        OfficeProcess darkOffice = fixture.startObservedOffice("2", DatabaseKind.SQLITE);
+        OfficeProcess offlineOffice = fixture.startObservedOffice("2", DatabaseKind.SQLITE);
         RelayProcess paused = cluster.startRelay(SHORT_RETENTION);
         OfficeProcess liveOffice = fixture.observeOffice(cluster.startOffice(
                 "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(paused.getAddress())));
         fixture.awaitExactSlices();
 
         fixture.allowWarning(FaultWarnings.LOST_RELAY);
-        darkOffice.kill();
+        offlineOffice.kill();
         paused.pause();
         fixture.commitSql("UPDATE customer SET branch_id = 3 - branch_id, name = 'moved' WHERE id IN (3, 7)");
         Polling.waitUntil("the journal has dropped the move", ClusterFixture.TIMEOUT, () -> {
@@ -44,10 +44,10 @@ class RetentionTest {
                     == 0;
         });
         paused.resume();
-        darkOffice.start();
+        offlineOffice.start();
         fixture.awaitExactSlices();
         assertThat(readIds(liveOffice, "sale")).containsExactly(31);
-        assertThat(readIds(darkOffice, "sale")).containsExactly(71, 72);
+        assertThat(readIds(offlineOffice, "sale")).containsExactly(71, 72);
 
         running.kill();
         paused.kill();

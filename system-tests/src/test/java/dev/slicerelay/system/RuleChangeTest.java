@@ -30,7 +30,7 @@ final class RuleChangeTest {
         fixture.startCluster(RULES, 2);
         base.recordCommits("1", "2", "3", "4");
         fixture.getOffices().forEach(base::observeOffice);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         String rules = RULES.replace("closed_on IS NULL", "id > 4") + "  - {table: region, all_offices: true}\n";
         JsonNode plan = new ObjectMapper()
                 .readTree(fixture.runWithRules(
@@ -42,7 +42,7 @@ final class RuleChangeTest {
         fixture.awaitExactSlices("plan and a refused init");
 
         fixture.installRules(rules);
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
         for (int index = 0; index < 4; index++) {
             long plannedCount = plan.path("offices")
                     .path(index)
@@ -60,7 +60,7 @@ final class RuleChangeTest {
     @Test
     void excludesColumnAfterRename() throws IOException {
         fixture.startCluster(RULES, 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         fixture.renameInOracle("[cost]", "[purchase_cost]");
         fixture.applyChanges(
                 "ALTER TABLE product RENAME cost TO purchase_cost; UPDATE product SET purchase_cost = 'confidential', weight = 0");
@@ -71,7 +71,7 @@ final class RuleChangeTest {
         assertThat(staleInit.stderr()).contains("line 3", "renamed to \"purchase_cost\"");
 
         fixture.installRules(RULES.replace("[cost]", "[purchase_cost, cost, code]"));
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
         for (OfficeProcess office : fixture.getOffices()) {
             assertThat(readColumnNames(office, "product")).containsExactlyInAnyOrder("id", "weight", "color");
             try (Stream<Path> files = Files.walk(office.getDirectory())) {
@@ -86,14 +86,14 @@ final class RuleChangeTest {
     @Test
     void pausesUntilInvalidatedRulesAreReplaced() {
         fixture.startCluster(RULES, 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         source.execute("ALTER TABLE account DROP closed_on");
         assertPaused("has no column \"closed_on\"");
         base.allowWarning("\"price\" does not exist");
         source.execute("DROP TABLE price");
         fixture.installRules(
                 RULES.replace("closed_on IS NULL", "id > 4").replace("  - {table: price, child_of: account}\n", ""));
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
         assertThat(fixture.getOffices())
                 .allSatisfy(
                         office -> assertThat(readColumnNames(office, "price")).isEmpty());

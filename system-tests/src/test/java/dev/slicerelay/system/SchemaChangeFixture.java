@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** A source that a role without superuser rights owns, with two live and two dark offices, one of each kind. */
+/** A source that a role without superuser rights owns, with two live and two offline offices, one of each kind. */
 final class SchemaChangeFixture implements AfterEachCallback {
     static final String RULES = """
             offices: branch
@@ -106,13 +106,13 @@ final class SchemaChangeFixture implements AfterEachCallback {
         oracleRules = oracleRules.replace(oldName, newName);
     }
 
-    void stopDarkOffices() {
+    void stopOfflineOffices() {
         getOffices().subList(2, 4).forEach(OfficeProcess::kill);
     }
 
-    void catchUpDarkOffices() {
+    void catchUpOfflineOffices() {
         getOffices().forEach(OfficeProcess::start);
-        awaitExactSlices("the return of the dark offices");
+        awaitExactSlices("the return of the offline offices");
         assertThat(base.readJson("parked", "list")).isEmpty();
     }
 

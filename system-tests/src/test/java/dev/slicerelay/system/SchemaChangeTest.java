@@ -10,7 +10,7 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Live offices follow each schema change, and dark offices follow all of a test's changes at once. */
+/** Live offices follow each schema change, and offline offices follow all of a test's changes at once. */
 final class SchemaChangeTest {
     @RegisterExtension
     final SchemaChangeFixture fixture = new SchemaChangeFixture();
@@ -20,7 +20,7 @@ final class SchemaChangeTest {
     @Test
     void followsColumnChanges() {
         fixture.startCluster(RULES, 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "ALTER TABLE account ADD tier text NOT NULL DEFAULT 'basic'",
                 "ALTER TABLE account ALTER tier SET DEFAULT 'gold'; INSERT INTO account (id, branch_id) SELECT 100 + id, id FROM branch",
@@ -36,7 +36,7 @@ final class SchemaChangeTest {
                 UPDATE account SET remark = 'after' WHERE number > 4
                 """,
                 "ALTER TABLE account RENAME name TO x; ALTER TABLE account RENAME remark TO name; ALTER TABLE account RENAME x TO remark");
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
         assertThat(fixture.getOffices())
                 .allSatisfy(office -> assertThat(readColumnNames(office, "account"))
                         .containsExactlyInAnyOrder("number", "name", "branch_id", "closed_on", "tier", "remark"));
@@ -45,7 +45,7 @@ final class SchemaChangeTest {
     @Test
     void followsConstraintAndTableChanges() {
         fixture.startCluster(RULES, 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region",
                 "ALTER TABLE product DROP CONSTRAINT product_code_key; UPDATE product SET code = 'same' WHERE id < 30",
@@ -65,7 +65,7 @@ final class SchemaChangeTest {
                 "ALTER TABLE branch ALTER id TYPE char(4); ALTER TABLE sales.customer ALTER office_id TYPE varchar(8)",
                 "DROP TABLE region CASCADE",
                 "ALTER TABLE price DROP CONSTRAINT price_product_id_fkey; UPDATE price SET product_id = -1 WHERE id = 1");
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
         for (String table : List.of("account", "region", "product")) {
             assertThat(fixture.getOffices())
                     .allSatisfy(
@@ -85,7 +85,7 @@ final class SchemaChangeTest {
                 ALTER TABLE sale_3 DROP dropped
                 """);
         fixture.startCluster(RULES + "  - {table: sale, child_of: account}\n", 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "UPDATE sale SET id = id + 101 WHERE id < 50; UPDATE sale_2 SET note = 'direct'",
                 "ALTER TABLE sale ATTACH PARTITION sale_3 FOR VALUES FROM (200) TO (300)",
@@ -94,7 +94,7 @@ final class SchemaChangeTest {
                 "UPDATE sale_1 SET note = 'attached'; ALTER TABLE sale DETACH PARTITION sale_1; UPDATE sale_1 SET note = 'detached'",
                 "ALTER TABLE sale DETACH PARTITION sale_2 CONCURRENTLY",
                 "TRUNCATE sale_4");
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
     }
 
     @Test
@@ -120,14 +120,14 @@ final class SchemaChangeTest {
                 ALTER TABLE product ADD grade grade DEFAULT 'low', ADD size size DEFAULT '(1,2)'
                 """);
         fixture.startCluster(RULES, 1);
-        fixture.stopDarkOffices();
+        fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "ALTER TABLE price DISABLE TRIGGER USER; UPDATE price SET amount = 1 WHERE id < 50; ALTER TABLE price ENABLE TRIGGER USER",
                 "ALTER TABLE account DISABLE TRIGGER USER; UPDATE account SET branch_id = 1 + branch_id % 4",
                 "ALTER TYPE grade RENAME VALUE 'low' TO 'standard'",
                 "ALTER TYPE size ADD ATTRIBUTE depth int",
                 "VACUUM FULL product");
-        fixture.catchUpDarkOffices();
+        fixture.catchUpOfflineOffices();
     }
 
     @Test
@@ -139,9 +139,9 @@ final class SchemaChangeTest {
         for (String script : List.of(
                 "UPDATE product SET code = 'temporary' || id; UPDATE product SET code = 'P' || (102 - id)",
                 "TRUNCATE price; INSERT INTO price SELECT id, id, id, 1 FROM account WHERE id <= 8")) {
-            fixture.stopDarkOffices();
+            fixture.stopOfflineOffices();
             base.commitSql(script);
-            fixture.catchUpDarkOffices();
+            fixture.catchUpOfflineOffices();
         }
         assertThat(fixture.getOffices())
                 .allSatisfy(office -> assertThat(office.getDatabase().queryLong("SELECT count(*) FROM product"))

@@ -11,9 +11,9 @@ public final class Polling {
 
     /** Returns once {@code condition} is true; throws with {@code description} after {@code timeout}. */
     public static void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
-        long deadline = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadline > 0) {
+            if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException(
                         "Timed out after " + timeout.toSeconds() + " s waiting until " + description);
             }

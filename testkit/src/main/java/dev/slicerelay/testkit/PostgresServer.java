@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A throwaway PostgreSQL server with trust authentication and the superuser {@code postgres}. It listens on loopback
+ * A temporary PostgreSQL server with trust authentication and the superuser {@code postgres}. It listens on loopback
  * unless the setting {@code listen_addresses} says otherwise. Under root it runs as {@code nobody}.
  */
 public final class PostgresServer implements AutoCloseable {
@@ -59,15 +59,16 @@ public final class PostgresServer implements AutoCloseable {
 
     /** Starts a server in a new subdirectory of {@code parentDirectory}, which the server's user must be able to enter. */
     public static PostgresServer start(Path parentDirectory, Map<String, String> settings) {
-        return launch(TemporaryDirectory.create(parentDirectory, "postgres").path(), true, settings);
+        return launchServer(
+                TemporaryDirectory.create(parentDirectory, "postgres").path(), true, settings);
     }
 
     /** Starts a server on the data in {@code directory}, which is initialized if needed and remains after {@link #close}. */
     public static PostgresServer open(Path directory, Map<String, String> settings) {
-        return launch(FileTrees.createDirectory(directory.toAbsolutePath()), false, settings);
+        return launchServer(FileTrees.createDirectory(directory.toAbsolutePath()), false, settings);
     }
 
-    private static PostgresServer launch(Path directory, boolean isTemporary, Map<String, String> settings) {
+    private static PostgresServer launchServer(Path directory, boolean isTemporary, Map<String, String> settings) {
         try {
             PostgresServer server = new PostgresServer(directory, isTemporary, settings);
             Runtime.getRuntime().addShutdownHook(new Thread(server::close));

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the sum of key hashes of each table in place of its rows. It requires Finvale's single integer keys. */
+/** Keeps the sum of key hashes of each table instead of its rows. It requires Finvale's single integer keys. */
 final class ChecksumDatabase implements OfficeDatabase {
     private static final long MODULUS = 1_000_000_007;
     private static final long OFFSET = 123_456_789;

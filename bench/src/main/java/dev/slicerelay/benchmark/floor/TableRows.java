@@ -68,7 +68,7 @@ record TableRows(String table, List<Object[]> rows) {
         return definitions;
     }
 
-    /** OR FAIL spares SQLite the statement journal of a multi-row insert. */
+    /** OR FAIL avoids SQLite's statement journal for a multi-row insert. */
     void insertRows(Connection office) throws SQLException {
         int columnCount = 1 + TableDefinition.findTable(table).columns().size();
         executeInBatches(

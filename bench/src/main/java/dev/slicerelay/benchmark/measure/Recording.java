@@ -44,7 +44,7 @@ public final class Recording {
         return horizonOfTransaction.apply(commit.transactionId());
     }
 
-    /** Returns the earliest evidence of the commit: a client that is descheduled reads its clock late. */
+    /** Returns the earliest observed time of the commit: a client that is descheduled reads its clock late. */
     public long findCommitMicros(Commit commit) {
         return Math.min(commit.commitMicros(), findHorizon(commit).createdMicros());
     }

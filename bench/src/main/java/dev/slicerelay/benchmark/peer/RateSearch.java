@@ -6,7 +6,7 @@ final class RateSearch {
     private static final double LEVELS_PER_DOUBLING = 4;
     private static final int MINIMUM_LEVEL = -16;
 
-    /** Offers a rate, and tells whether it was sustained. */
+    /** Offers a rate, and returns whether it was sustained. */
     @FunctionalInterface
     interface Probe {
         boolean sustainsRate(int changeRate) throws Exception;

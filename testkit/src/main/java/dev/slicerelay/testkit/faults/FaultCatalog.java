@@ -76,7 +76,7 @@ final class FaultCatalog {
         return new InjectableFault(kind, node.getName(), true, kill.andThen(damageFiles), node::start);
     }
 
-    /** Puts back the files that {@code directory} held at the previous call. The first call only takes the backup. */
+    /** Restores the files that {@code directory} contained at the previous call. The first call only takes the backup. */
     private static void swapWithBackup(Path directory) {
         Path backup = Path.of(directory + ".backup");
         Path current = Path.of(directory + ".current");

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "local", description = "Runs the source, relays, offices and faults on this machine.")
 final class LocalRole extends FaultTestRole {
-    /** All faults heal after each round, so that a later restart cannot hide a node that is stuck. */
+    /** All faults heal after each round, so that a later restart cannot hide a stalled node. */
     private static final int FAULTS_PER_ROUND = 25;
 
     @Mixin

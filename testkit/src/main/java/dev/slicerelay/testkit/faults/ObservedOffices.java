@@ -100,12 +100,12 @@ final class ObservedOffices implements AutoCloseable {
     }
 
     static void checkHistory(Database source, String officeId, RunReport report) {
-        HistoryChecker.HistoryVerdict verdict =
+        HistoryChecker.CheckResult checkResult =
                 HistoryChecker.checkOffice(source, officeId, getObservationLog(officeId, report));
-        report.addCount("office states checked", verdict.stateCount());
-        report.addCount("office states in violation", verdict.violationCount());
-        verdict.violations().forEach(report::addFailure);
-        if (verdict.stateCount() < 2) {
+        report.addCount("office states checked", checkResult.stateCount());
+        report.addCount("office states in violation", checkResult.violationCount());
+        checkResult.violations().forEach(report::addFailure);
+        if (checkResult.stateCount() < 2) {
             report.addFailure("The observer saw no change at office " + officeId);
         }
     }

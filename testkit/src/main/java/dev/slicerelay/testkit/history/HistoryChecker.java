@@ -39,14 +39,14 @@ public final class HistoryChecker {
     private int violationCount;
 
     /** The result for one office. {@code violations} describes only the first. */
-    public record HistoryVerdict(int stateCount, int violationCount, List<String> violations) {}
+    public record CheckResult(int stateCount, int violationCount, List<String> violations) {}
 
     private HistoryChecker(Connection connection, String officeId) throws SQLException {
         this.officeId = officeId;
         history = new SliceHistory(connection, officeId);
     }
 
-    public static HistoryVerdict checkOffice(Database source, String officeId, Path observationLog) {
+    public static CheckResult checkOffice(Database source, String officeId, Path observationLog) {
         try (Connection connection = source.connect();
                 BufferedReader reader =
                         new BufferedReader(new InputStreamReader(Files.newInputStream(observationLog), UTF_8))) {
@@ -55,7 +55,7 @@ public final class HistoryChecker {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 checker.checkLine(line);
             }
-            return new HistoryVerdict(checker.stateCount, checker.violationCount, checker.violations);
+            return new CheckResult(checker.stateCount, checker.violationCount, checker.violations);
         } catch (IOException | SQLException e) {
             throw new IllegalStateException("Cannot check " + observationLog + ": " + e.getMessage(), e);
         }

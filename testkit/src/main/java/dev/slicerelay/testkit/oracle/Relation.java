@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * A table in a PostgreSQL catalog.
  *
- * @param name the name as the rules file spells it, which is also the table's name in SQLite
+ * @param name the name in the rules file's syntax, which is also the table's name in SQLite
  * @param sqlName the quoted name for a FROM clause in PostgreSQL
  */
 record Relation(long oid, String name, String sqlName, List<String> columnNames, List<String> keyColumnNames) {

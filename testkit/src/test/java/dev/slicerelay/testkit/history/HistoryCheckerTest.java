@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The test plays the office by writing to a SQLite file. */
+/** The test simulates the office by writing to a SQLite file. */
 class HistoryCheckerTest {
     private static final String RULES = "{offices: branch, rules: [{table: item, all_offices: true}]}";
 
@@ -103,7 +103,7 @@ class HistoryCheckerTest {
         startObserver().close();
 
         assertThat(HistoryChecker.checkOffice(source, "1", observationLog))
-                .isEqualTo(new HistoryChecker.HistoryVerdict(1, 0, List.of()));
+                .isEqualTo(new HistoryChecker.CheckResult(1, 0, List.of()));
     }
 
     private void commitSql(String sql) throws SQLException {

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Represents stored values that no image can hold, such as text typed by hand into a date column.
  *
  * <p>Such a value is read as a surrogate made from its hash, so its row differs from the source's. Surrogates in keys are
- * remembered and bound as the original value, which lets the relay's delete find the row. Thread-safe.
+ * cached and bound as the original value, which lets the relay's delete find the row. Thread-safe.
  */
 public final class Surrogates {
-    private static final int MAX_REMEMBERED_COUNT = 20_000;
+    private static final int MAX_CACHED_COUNT = 20_000;
     private static final int HASH_BITS = 48;
     /** The top bits of a long surrogate, which put it outside every decimal and temporal range. */
     private static final long LONG_PREFIX = 0x8001;
@@ -49,7 +49,7 @@ public final class Surrogates {
         long surrogate = (LONG_PREFIX << HASH_BITS) | (Hashing.hashBytes(bytes) >>> (Long.SIZE - HASH_BITS));
         if (remember) {
             originals.put(surrogate, original);
-            if (originals.size() > MAX_REMEMBERED_COUNT) {
+            if (originals.size() > MAX_CACHED_COUNT) {
                 originals.pollFirstEntry();
             }
         }

@@ -1,0 +1,63 @@
+package dev.slicerelay.admin;
+
+import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One relay's row of {@code relay_state}, and when it is due to be written. Not thread-safe. */
+final class RelayTable {
+    private static final String STORE_RELAY = FileOperations.readResource(RelayTable.class, "store-relay.sql");
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final String relay;
+    private final DeliveryStatistics statistics;
+    private @Nullable StoredRelay storedRelay;
+
+    private record StoredRelay(RelayReport report, long deliveredRowCount, long nanos) {}
+
+    RelayTable(String relay, DeliveryStatistics statistics) {
+        this.relay = relay;
+        this.statistics = statistics;
+    }
+
+    boolean isStored() {
+        return storedRelay != null;
+    }
+
+    void markUnstored() {
+        storedRelay = null;
+    }
+
+    void storeRelayIfDue(
+            Connection connection,
+            RelayOperations.RelayState state,
+            long lagMillis,
+            long awaitedHorizon,
+            boolean running)
+            throws SQLException {
+        long nanos = System.nanoTime();
+        long deliveredRowCount = statistics.getRowCount();
+        RelayReport report = new RelayReport(state, lagMillis, 0, 0);
+        if (storedRelay != null && running) {
+            RelayOperations.RelayState storedState = storedRelay.report().state();
+            long elapsedNanos = nanos - storedRelay.nanos();
+            report = new RelayReport(
+                    state,
+                    lagMillis,
+                    Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
+                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos));
+            boolean reachedHorizon = storedState.position().horizon() < awaitedHorizon
+                    && awaitedHorizon <= state.position().horizon();
+            long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;
+            if (state.ready() == storedState.ready() && !reachedHorizon && elapsedNanos < intervalNanos) {
+                return;
+            }
+        }
+        Sql.executeUpdate(connection, STORE_RELAY, relay, Json.formatValue(report), running);
+        storedRelay = new StoredRelay(report, deliveredRowCount, nanos);
+    }
+}
