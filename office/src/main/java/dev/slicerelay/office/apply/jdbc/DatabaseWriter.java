@@ -6,6 +6,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.rows.ApplyMode;
 import dev.slicerelay.office.apply.rows.BulkLoad;
@@ -215,7 +216,10 @@ final class DatabaseWriter implements AutoCloseable {
                 return;
             } catch (SQLException e) {
                 ApplyMode fallback = mode.getFallback();
-                if (fallback == null || !dialect.classifyError(e).isCausedByRow()) {
+                ErrorClass errorClass = dialect.classifyError(e);
+                if (fallback == null
+                        || !(errorClass.isCausedByRow()
+                                || (errorClass == ErrorClass.STATEMENT && assumesSameCatalog(mode)))) {
                     boundSchema = null;
                     throw e;
                 }
@@ -231,11 +235,18 @@ final class DatabaseWriter implements AutoCloseable {
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
+    /** Returns whether the version is read only after the writes, which saves a round trip. The fallback reads it first. */
+    private boolean assumesSameCatalog(ApplyMode mode) {
+        return mode == ApplyMode.DIRECT && dialect.hasConcurrentWriters();
+    }
+
     /** Returns whether it committed. */
     private boolean attemptWork(Work work, ApplyMode mode) throws SQLException {
         boolean sameSchema = work.schema().equals(storedSchema);
         BoundSchema bound = boundSchema;
-        if (bound == null || !sameSchema || dialect.readCatalogVersion() != catalogVersion) {
+        if (bound == null
+                || !sameSchema
+                || (!assumesSameCatalog(mode) && dialect.readCatalogVersion() != catalogVersion)) {
             attemptWithMigration(work, mode, sameSchema);
             return true;
         }

@@ -4,12 +4,27 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A statement whose input relation, between {@code prefix} and {@code suffix}, has one column for each of {@code values}. */
-record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
-    static ArrayStatement createInsert(BoundTable table) {
+record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, String sql) {
+    /** Creates a statement with one array parameter for each value. */
+    ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
+        this(prefix, values, suffix, prefix + formatArrays(values) + suffix);
+    }
+
+    /** {@code columns} are those of an update. */
+    static ArrayStatement createWrite(BoundTable table, Operation operation, List<Integer> columns) {
+        return switch (operation) {
+            case INSERT -> createInsert(table);
+            case UPDATE -> createUpdate(table, columns);
+            case DELETE -> createDelete(table);
+        };
+    }
+
+    private static ArrayStatement createInsert(BoundTable table) {
         List<Lookup.Match> values = table.matchColumns(table.getWritableColumns());
         return new ArrayStatement(
                 "INSERT INTO " + table.getSqlName() + " (" + SqlText.joinEach(values, ", ", Lookup.Match::expression)
@@ -19,7 +34,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
                 "");
     }
 
-    static ArrayStatement createUpdate(BoundTable table, List<Integer> columns) {
+    private static ArrayStatement createUpdate(BoundTable table, List<Integer> columns) {
         List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
         values.addAll(table.matchColumns(table.getTable().keyColumns()));
         return new ArrayStatement(
@@ -28,7 +43,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
                 " WHERE " + formatEqualities(values, columns.size(), values.size(), " AND "));
     }
 
-    static ArrayStatement createDelete(BoundTable table) {
+    private static ArrayStatement createDelete(BoundTable table) {
         List<Lookup.Match> values = table.getRowLookup().matches();
         return new ArrayStatement(
                 "DELETE FROM " + table.getSqlName() + " USING ",
@@ -44,11 +59,6 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix) {
                 ", LATERAL (SELECT " + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
                         + formatEqualities(values, 0, values.size(), " AND ") + " LIMIT 1"
                         + (lookup.locking() ? " FOR UPDATE" : "") + ") found");
-    }
-
-    /** Returns the statement with one array parameter for each value. */
-    String formatSql() {
-        return prefix + formatArrays(values) + suffix;
     }
 
     /** Returns the statement for the one input row in a PL/pgSQL record. */

@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
@@ -31,11 +32,15 @@ final class PostgresDialect implements Dialect {
     /** Foreign key, restrict, unique and exclusion violations. */
     private static final Set<String> CONFLICT_STATES = Set.of("23503", "23001", "23505", "23P01");
 
+    private static final String DEFER_CONSTRAINTS = "SET CONSTRAINTS ALL DEFERRED";
     private static final String CATALOG_VERSION_QUERY = SqlText.loadResource("postgres/catalog-version");
 
     private final SqlSession session;
     private final PostgresRowStatements rowStatements;
     private boolean committedSincePoll;
+
+    /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
+    private boolean needsDeferral;
 
     PostgresDialect(SqlSession session, Surrogates surrogates) {
         this.session = session;
@@ -79,7 +84,14 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public long readCatalogVersion() throws SQLException {
-        return session.queryLong(CATALOG_VERSION_QUERY);
+        try (ResultSet result = session.prepareStatement(CATALOG_VERSION_QUERY).executeQuery()) {
+            result.next();
+            if (result.getBoolean(2) && !needsDeferral) {
+                session.executeUpdate(DEFER_CONSTRAINTS);
+            }
+            needsDeferral = result.getBoolean(2);
+            return result.getLong(1);
+        }
     }
 
     @Override
@@ -156,7 +168,9 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
-        session.executeUpdate("SET CONSTRAINTS ALL DEFERRED");
+        if (needsDeferral) {
+            session.executeUpdate(DEFER_CONSTRAINTS);
+        }
     }
 
     @Override

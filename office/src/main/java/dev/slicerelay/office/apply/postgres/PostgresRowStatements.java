@@ -16,7 +16,9 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +34,16 @@ final class PostgresRowStatements implements RowStatements {
     /** A plan that was made for an almost empty table may read all of it for each input row. */
     private static final int INSERTED_ROWS_PER_PLAN = 5_000;
 
+    private static final int MAX_CACHED_WRITE_COUNT = 256;
     private static final String PROBE_REFUSALS = SqlText.loadResource("postgres/probe-refusals");
 
     private final Dialect dialect;
     private final ValueCodec codec;
+    private final Map<WriteKey, ArrayStatement> writes = new HashMap<>();
     private boolean loading;
     private long insertedRowCount;
+
+    private record WriteKey(BoundTable table, Operation operation, List<Integer> columns) {}
 
     PostgresRowStatements(Dialect dialect, ValueCodec codec) {
         this.dialect = dialect;
@@ -57,7 +63,7 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
         insertedRowCount += rows.size();
-        return executeUpdate(ArrayStatement.createInsert(table), rows);
+        return executeUpdate(getWrite(table, Operation.INSERT, List.of()), rows);
     }
 
     @Override
@@ -75,12 +81,12 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        return executeUpdate(ArrayStatement.createUpdate(table, columns), rows);
+        return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
     }
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        return executeUpdate(ArrayStatement.createDelete(table), keys);
+        return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
@@ -92,11 +98,7 @@ final class PostgresRowStatements implements RowStatements {
             RowBatch rows,
             ObjIntConsumer<String> consumer)
             throws SQLException {
-        ArrayStatement write = switch (operation) {
-            case INSERT -> ArrayStatement.createInsert(table);
-            case UPDATE -> ArrayStatement.createUpdate(table, columns);
-            case DELETE -> ArrayStatement.createDelete(table);
-        };
+        ArrayStatement write = getWrite(table, operation, columns);
         SqlSession session = dialect.getSession();
         String body = PROBE_REFUSALS.replace("%s", write.formatForRecord("_slicerelay_row"));
         // After any other error, the caller finds the refused row by its own attempts.
@@ -156,6 +158,15 @@ final class PostgresRowStatements implements RowStatements {
         }
     }
 
+    private ArrayStatement getWrite(BoundTable table, Operation operation, List<Integer> columns) {
+        if (writes.size() > MAX_CACHED_WRITE_COUNT) {
+            writes.clear();
+        }
+        return writes.computeIfAbsent(
+                new WriteKey(table, operation, columns),
+                key -> ArrayStatement.createWrite(key.table(), key.operation(), key.columns()));
+    }
+
     private CopyManager getCopyManager() throws SQLException {
         return dialect.getSession().getConnection().unwrap(PGConnection.class).getCopyAPI();
     }
@@ -175,7 +186,7 @@ final class PostgresRowStatements implements RowStatements {
             dialect.getSession().executeSql("DISCARD PLANS");
             insertedRowCount = 0;
         }
-        PreparedStatement statement = dialect.getSession().prepareStatement(definition.formatSql());
+        PreparedStatement statement = dialect.getSession().prepareStatement(definition.sql());
         List<Lookup.Match> values = definition.values();
         for (int index = 0; index < values.size(); index++) {
             BinaryArray array = BinaryArray.tryEncode(values.get(index), rows);

@@ -147,6 +147,18 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void defersAConstraintThatIsAddedBetweenDeliveries() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null", "+product|2|b|Bean|null");
+        office.executeSql(
+                "CREATE FUNCTION require_price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NOT EXISTS (TABLE price) THEN RAISE 'no price'; END IF; RETURN NULL; END $$",
+                "CREATE CONSTRAINT TRIGGER priced AFTER INSERT ON product DEFERRABLE FOR EACH ROW EXECUTE FUNCTION require_price()");
+
+        office.deliverChanges("+product|3|c|Corn|null", "+price|1|3|1.25");
+
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
     void reconnectsAfterLostConnection() throws SQLException {
         office.deliverChanges("+product|1|a|Apple|null");
         office.executeSql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"

@@ -1,5 +1,6 @@
--- Changes when a foreign key or primary key is added, altered or dropped.
-SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
+-- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, and
+-- whether any constraint is deferred only on request.
+SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0), bool_or(condeferrable AND NOT condeferred)
 FROM pg_constraint
-WHERE oid >= 16384 AND contype IN ('f', 'p')
+WHERE oid >= 16384 AND (contype IN ('f', 'p') OR condeferrable)
     AND connamespace <> ALL (ARRAY(SELECT oid FROM pg_namespace WHERE oid >= 16384 AND pg_is_other_temp_schema(oid)))
