@@ -157,6 +157,7 @@ public final class StateTables {
     private void executeBatch(String sql, int rowCount) throws SQLException {
         if (rowCount > 0) {
             session.prepareStatement(sql).executeBatch();
+            session.prepareStatement(sql).clearParameters();
             exceptionWriteCount += rowCount;
         }
     }

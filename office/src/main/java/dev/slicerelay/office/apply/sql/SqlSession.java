@@ -69,7 +69,13 @@ public final class SqlSession implements AutoCloseable {
     }
 
     public int executeUpdate(String sql, @Nullable Object... parameters) throws SQLException {
-        return bindParameters(sql, parameters).executeUpdate();
+        PreparedStatement statement = bindParameters(sql, parameters);
+        int rowCount = statement.executeUpdate();
+        if (parameters.length > 0) {
+            // The cached statement would keep a large image on the heap.
+            statement.clearParameters();
+        }
+        return rowCount;
     }
 
     public <T> List<T> queryList(String sql, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
