@@ -25,7 +25,7 @@ public final class WalCheckpointer implements AutoCloseable {
      */
     private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
 
-    private static final int ROUND_COUNT = 3;
+    private static final int MAX_ROUND_COUNT = 12;
     private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
@@ -52,7 +52,7 @@ public final class WalCheckpointer implements AutoCloseable {
 
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
-        long size = new NativeStatement(writer.prepareStatement("PRAGMA wal_checkpoint(NOOP)")).queryLong(1);
+        long size = countFrames(writer);
         boolean isLargeCommit = size - (size < frameCount ? 0 : frameCount) > thresholdFrameCount;
         if (pass == null || isLargeCommit) {
             maxFrameCount = 2 * size + thresholdFrameCount;
@@ -101,12 +101,20 @@ public final class WalCheckpointer implements AutoCloseable {
         }
         runOrWarn(() -> {
             try (SqlSession session = SqliteSessions.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
-                // Each round copies the commits made during the previous one, which leaves less for the writer.
-                for (int round = 0; round < ROUND_COUNT; round++) {
-                    session.executeSql(CHECKPOINT);
+                // SQLite syncs the database file only after a round during which nothing was committed. Without such a
+                // round, the writer's checkpoint would wait for every page of the pass.
+                for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+                    long copiedFrameCount = new NativeStatement(session.prepareStatement(CHECKPOINT)).queryLong(2);
+                    if (copiedFrameCount >= countFrames(session)) {
+                        break;
+                    }
                 }
             }
         });
+    }
+
+    private static long countFrames(SqlSession session) throws SQLException {
+        return new NativeStatement(session.prepareStatement("PRAGMA wal_checkpoint(NOOP)")).queryLong(1);
     }
 
     private void runOrWarn(SqlSession.SqlAction checkpoint) {
