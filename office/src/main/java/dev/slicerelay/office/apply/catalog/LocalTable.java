@@ -30,6 +30,11 @@ public record LocalTable(
 
     /** An expression appears in {@code columns} as an empty name. */
     public record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {
+        /** Returns whether the office process has created this index, and it enforces nothing. */
+        public boolean isRebuildable() {
+            return !unique && name.startsWith(SqlText.OWN_PREFIX);
+        }
+
         public String formatCreateStatement(TableName table) {
             return "CREATE " + (unique ? "UNIQUE " : "") + "INDEX " + SqlText.quoteName(name) + " ON " + table.toSql()
                     + " (" + SqlText.quoteNames(columns) + ")";

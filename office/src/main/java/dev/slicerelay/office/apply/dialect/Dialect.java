@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -68,6 +69,17 @@ public interface Dialect extends AutoCloseable {
     default boolean canDropIndexes() {
         return true;
     }
+
+    /**
+     * Makes {@link RowStatements#loadRows} collect the rows of {@code table} elsewhere, so that each index receives its entries
+     * in order. No other row statement may run before {@link #endStaging}. Returns false if that is not supported.
+     */
+    default boolean beginStaging(BoundTable table) throws SQLException {
+        return false;
+    }
+
+    /** Inserts the collected rows, if any. Fails if the table has one of their keys. */
+    default void endStaging() throws SQLException {}
 
     /** Scans for a row that violates {@code key}, at the end of a transaction in bulk mode. */
     default boolean hasOrphanInBulkMode(LocalCatalog.LocalForeignKey key) throws SQLException {

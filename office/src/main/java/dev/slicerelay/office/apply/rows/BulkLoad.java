@@ -6,12 +6,13 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
-import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -19,7 +20,8 @@ import java.util.Set;
  *
  * <p>Rows arrive in the order of one index at best. Maintaining another index or finding a parent then costs a random
  * page per row, which a small cache cannot hold. Rebuilding the index by sorting, and then merging it with the parent's
- * key, reads and writes each page once. See journal/office-speed.md.
+ * key, reads and writes each page once. A table that is much larger than the delivery keeps its indexes, and its inserts are staged
+ * and sorted instead. See journal/large-deliveries.md.
  */
 public final class BulkLoad {
     private static final int MIN_DELIVERY_ROW_COUNT = 10_000;
@@ -31,22 +33,29 @@ public final class BulkLoad {
     /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
     private static final int NEGLIGIBLE_ROW_RATIO = 4;
 
+    /** Staging a row costs as much as rebuilding the indexes of this many. */
+    private static final int TABLE_ROWS_PER_STAGED_ROW = 3;
+
     private final Dialect dialect;
     private final BoundSchema schema;
     private final boolean validatesAnyTable;
-    private final Set<String> indexStatements = new LinkedHashSet<>();
+    private final Map<Integer, LocalTable> unindexedTables = new LinkedHashMap<>();
     private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
 
     // A run is a sequence of chunks with the same table and operation.
     private int runTable = -1;
     private Operation runOperation = Operation.INSERT;
     private long runRowCount;
-    /** The length at which the run drops its table's indexes, or 0 if that has not been computed. */
-    private long dropRowCount;
+    /** The row count of the run's table, or -1 before it is needed. */
+    private long tableRowCount;
+
+    private long remainingRowCount;
+    private boolean staging;
 
     BulkLoad(Dialect dialect, BoundSchema schema, long deliveryRowCount, long storedRowCount) throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
+        remainingRowCount = deliveryRowCount;
         requireBulkMode();
         dialect.beginBulkMode();
         validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount;
@@ -62,7 +71,8 @@ public final class BulkLoad {
             runTable = chunk.table();
             runOperation = chunk.operation();
             runRowCount = 0;
-            dropRowCount = 0;
+            tableRowCount = -1;
+            endStaging();
         }
         runRowCount += chunk.rowCount();
         List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, runOperation, chunk.changedColumns());
@@ -72,24 +82,36 @@ public final class BulkLoad {
         if (dialect.canDropIndexes()
                 && runRowCount >= MIN_RUN_ROW_COUNT
                 && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
-            dropIndexesIfDue(table);
+            deferIndexMaintenance(table);
         }
+        remainingRowCount -= chunk.rowCount();
         return unvalidatedKeys.containsAll(keys);
     }
 
     boolean hasSecondaryIndexes(BoundTable table) {
-        LocalTable local = table.getLocal();
-        return local.indexes().stream()
-                        .filter(index -> !indexStatements.contains(index.formatCreateStatement(local.name())))
+        boolean isUnindexed = unindexedTables.containsKey(table.getIndex());
+        return table.getLocal().indexes().stream()
+                        .filter(index -> !isUnindexed || !index.isRebuildable())
                         .count()
                 > 1;
     }
 
+    /** Must precede each statement other than the write of a prepared chunk. */
+    void endStaging() throws SQLException {
+        staging = false;
+        dialect.endStaging();
+    }
+
     void restoreIndexes() throws SQLException {
-        for (String sql : indexStatements) {
-            dialect.getSession().executeSql(sql);
+        endStaging();
+        for (LocalTable table : unindexedTables.values()) {
+            for (LocalTable.LocalIndex index : table.indexes()) {
+                if (index.isRebuildable()) {
+                    dialect.getSession().executeSql(index.formatCreateStatement(table.name()));
+                }
+            }
         }
-        indexStatements.clear();
+        unindexedTables.clear();
     }
 
     /** Restores the indexes, and fails if a foreign key that the writes can have violated has any orphan. */
@@ -114,23 +136,25 @@ public final class BulkLoad {
         }
     }
 
-    private void dropIndexesIfDue(BoundTable table) throws SQLException {
-        if (dropRowCount == 0) {
-            dropRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName())
-                    / TABLE_ROWS_PER_RUN_ROW;
+    private void deferIndexMaintenance(BoundTable table) throws SQLException {
+        if (staging || unindexedTables.containsKey(runTable)) {
+            return;
         }
-        if (runRowCount >= dropRowCount) {
-            dropRowCount = Long.MAX_VALUE;
+        if (tableRowCount < 0) {
+            tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName());
+        }
+        staging = runOperation == Operation.INSERT
+                && tableRowCount > TABLE_ROWS_PER_STAGED_ROW * remainingRowCount
+                && dialect.beginStaging(table);
+        if (!staging && runRowCount >= tableRowCount / TABLE_ROWS_PER_RUN_ROW) {
+            unindexedTables.put(runTable, table.getLocal());
             dropIndexes(table.getLocal());
         }
     }
 
-    /** Drops the indexes that the office process has created and that enforce nothing. */
     private void dropIndexes(LocalTable table) throws SQLException {
         for (LocalTable.LocalIndex index : table.indexes()) {
-            if (!index.unique()
-                    && index.name().startsWith(SqlText.OWN_PREFIX)
-                    && indexStatements.add(index.formatCreateStatement(table.name()))) {
+            if (index.isRebuildable()) {
                 dialect.getSession().executeSql(index.formatDropStatement(table.name()));
             }
         }

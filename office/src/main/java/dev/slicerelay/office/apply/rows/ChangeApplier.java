@@ -224,6 +224,9 @@ public final class ChangeApplier {
     }
 
     private void applyChanges(BoundTable table, List<Change> changes) throws SQLException {
+        if (bulkLoad != null) {
+            bulkLoad.endStaging();
+        }
         if (openCycle >= 0) {
             for (Change change : changes) {
                 change.blockage = UNTRIED;

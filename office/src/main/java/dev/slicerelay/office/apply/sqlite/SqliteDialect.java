@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -42,6 +43,8 @@ final class SqliteDialect implements Dialect {
     private final @Nullable WalCheckpointer checkpointer;
     private final LoadPermit permit;
     private boolean temporaryDataInMemory;
+    private boolean journalInMemory;
+    private boolean hasStagingFile;
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
@@ -184,11 +187,38 @@ final class SqliteDialect implements Dialect {
         triggersToRestore = List.of();
         rowStatements.setAlwaysAborting(false);
         maxOrphanCount = OptionalLong.empty();
+        if (hasStagingFile) {
+            rowStatements.replaceStaging(null);
+            // A change of this setting deletes the temporary database.
+            session.executeSql("PRAGMA temp_store = MEMORY");
+            session.executeSql("PRAGMA temp_store = FILE");
+            hasStagingFile = false;
+        }
         session.executeUpdate("BEGIN IMMEDIATE");
+        journalInMemory = temporaryDataInMemory;
         if (temporaryDataInMemory) {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
             session.executeSql("PRAGMA temp_store = FILE");
             temporaryDataInMemory = false;
+        }
+    }
+
+    /** The merge is one statement, whose journal may hold most of the table. */
+    @Override
+    public boolean beginStaging(BoundTable table) throws SQLException {
+        if (journalInMemory || !StagingTable.supportsTable(table)) {
+            return false;
+        }
+        hasStagingFile = true;
+        rowStatements.replaceStaging(new StagingTable(session, table));
+        return true;
+    }
+
+    @Override
+    public void endStaging() throws SQLException {
+        StagingTable staging = rowStatements.replaceStaging(null);
+        if (staging != null) {
+            staging.mergeRows();
         }
     }
 

@@ -31,6 +31,7 @@ final class SqliteRowStatements implements RowStatements {
     private final LoadPermit permit;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
+    private @Nullable StagingTable staging;
     private @Nullable PreparedGroup lastGroup;
 
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
@@ -50,6 +51,14 @@ final class SqliteRowStatements implements RowStatements {
         }
     }
 
+    /** Redirects {@link #loadRows} to {@code table}, or ends that if it is null. Returns the previous value. */
+    @Nullable
+    StagingTable replaceStaging(@Nullable StagingTable table) {
+        StagingTable previous = staging;
+        staging = table;
+        return previous;
+    }
+
     @Override
     public ValueCodec getCodec() {
         return codec;
@@ -64,6 +73,9 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
         permit.admitWrites(rows.size());
+        if (staging != null) {
+            return executeRows(staging.getStatements().getInsert(true), rows, true);
+        }
         // OR IGNORE would keep the effects of a BEFORE trigger on a row that it skips.
         return table.getLocal().hasTriggers()
                 ? insertRows(table, rows)
@@ -115,7 +127,7 @@ final class SqliteRowStatements implements RowStatements {
     private TableStatements getStatements(BoundTable table) {
         TableStatements statements = tableStatements.get(table);
         if (statements == null) {
-            statements = new TableStatements(table, alwaysAborting);
+            statements = new TableStatements(table, table.getSqlName(), alwaysAborting);
             tableStatements.put(table, statements);
         }
         return statements;

@@ -62,9 +62,9 @@ final class TableStatements {
      * A table's own ON CONFLICT clause is overridden, since REPLACE would delete other rows. The override also replaces the
      * policy of each statement in the table's triggers, so other tables get it only if {@code alwaysAborting}.
      */
-    TableStatements(BoundTable bound, boolean alwaysAborting) {
+    TableStatements(BoundTable bound, String sqlName, boolean alwaysAborting) {
         table = bound.getTable();
-        sqlName = bound.getSqlName();
+        this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
         conflictPolicy = alwaysAborting
                         || CONFLICT_CLAUSE

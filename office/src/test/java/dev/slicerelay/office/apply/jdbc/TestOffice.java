@@ -76,6 +76,10 @@ final class TestOffice implements AutoCloseable {
         expectedRowCount = large ? 1_000_000 : 0;
     }
 
+    void setExpectedRowCount(long rowCount) {
+        expectedRowCount = rowCount;
+    }
+
     OfficeDatabase getDatabase() {
         return database;
     }
