@@ -85,7 +85,7 @@ public final class SqliteBackend implements Backend {
                     "PRAGMA fullfsync = ON",
                     "PRAGMA foreign_keys = ON",
                     "PRAGMA wal_autocheckpoint = 0",
-                    "PRAGMA journal_size_limit = " + WalCheckpointer.THRESHOLD_BYTES * 2,
+                    "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                     "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
             return new SqliteDialect(
                     session, surrogates, permit, new WalCheckpointer(location, session, permit::isContended));

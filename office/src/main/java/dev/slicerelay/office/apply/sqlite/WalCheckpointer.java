@@ -17,8 +17,11 @@ import org.slf4j.LoggerFactory;
  * bulk while commits continue, and the writer then copies the remainder between two transactions.
  */
 public final class WalCheckpointer implements AutoCloseable {
-    /** A checkpoint is due at a WAL size between this and twice this. */
+    /** A checkpoint is due at a WAL size between three quarters of this and all of it. */
     public static final long THRESHOLD_BYTES = 16 * 1024L * 1024;
+
+    /** The size to which a restarted WAL is truncated. It has room for the commits during a checkpoint. */
+    static final long RETAINED_BYTES = THRESHOLD_BYTES + THRESHOLD_BYTES / 8;
     /**
      * While large deliveries queue for the machine, a checkpoint is postponed by random steps of up to this. It would delay
      * their commits, and so would the checkpoints of all offices at once afterwards.
@@ -62,9 +65,13 @@ public final class WalCheckpointer implements AutoCloseable {
             pass = null;
         }
         frameCount = size;
-        if (frameCount < thresholdFrameCount) {
+        long minDueFrameCount = thresholdFrameCount * 3 / 4;
+        if (frameCount < minDueFrameCount) {
             // Offices with equal write rates on one disk would otherwise checkpoint together.
-            dueFrameCount = ThreadLocalRandom.current().nextLong(thresholdFrameCount, 2 * thresholdFrameCount);
+            dueFrameCount = ThreadLocalRandom.current().nextLong(minDueFrameCount, thresholdFrameCount);
+        } else if (pass != null && frameCount >= maxFrameCount - thresholdFrameCount / 4) {
+            // A postponed pass gets time to end before the writer has to wait for it.
+            pass.demand().complete(true);
         } else if (pass == null && frameCount >= dueFrameCount) {
             CompletableFuture<Boolean> demand = new CompletableFuture<>();
             pass = new Pass(
