@@ -63,8 +63,9 @@ class PlanBuilderTest {
 
     @Test
     void repeatedPassesOverTheKeyRangeAreSorted() throws IOException {
-        List<Integer> ids =
-                SORTED_IDS.stream().sorted(Comparator.comparingInt(id -> id & 3)).toList();
+        List<Integer> ids = SORTED_IDS.stream()
+                .sorted(Comparator.comparingInt(id -> id & 3))
+                .toList();
         assertThat(planEachOperation(1, ids).values()).containsExactly(SORTED_IDS, SORTED_IDS, SORTED_IDS);
     }
 

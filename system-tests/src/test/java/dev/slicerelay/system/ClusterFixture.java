@@ -66,7 +66,9 @@ public final class ClusterFixture implements AfterEachCallback {
 
     public ClusterFixture(Database source) {
         this.source = source;
-        cluster = LocalCluster.create(Launcher.fromSystemProperty(), ClusterFixture::runInProcess, source);
+        // C2 takes a third of a short-lived relay's CPU time. The demo, benchmark and fault test keep it.
+        Launcher launcher = Launcher.fromSystemProperty().withJavaOption("-XX:TieredStopAtLevel=1");
+        cluster = LocalCluster.create(launcher, ClusterFixture::runInProcess, source);
     }
 
     /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command. */

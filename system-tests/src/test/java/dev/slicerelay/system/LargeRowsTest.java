@@ -8,13 +8,8 @@ import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -34,13 +29,13 @@ class LargeRowsTest {
 
     @ParameterizedTest
     @EnumSource
-    void loadsParksRetriesAndRepairsMoreBytesThanItsHeap(DatabaseKind kind, @TempDir Path directory)
-            throws IOException {
+    void loadsParksRetriesAndRepairsMoreBytesThanItsHeap(DatabaseKind kind) {
         fixture.allowWarning("differ");
         fixture.commitSql(SCHEMA);
         fixture.installRules("{offices: branch, rules: [{table: scan, all_offices: true}]}");
         List<String> relays = List.of(fixture.getCluster().startRelay().getAddress());
-        try (LocalCluster offices = LocalCluster.create(createSmallHeapLauncher(directory), fixture.getSource())) {
+        try (LocalCluster offices =
+                LocalCluster.create(Launcher.fromSystemProperty().withJavaOption("-Xmx56m"), fixture.getSource())) {
             Database database = offices.createOfficeDatabase("1", kind);
             OfficeProcess office = offices.startOffice("1", database, relays);
             offices.waitForOffices(List.of(office));
@@ -68,13 +63,5 @@ class LargeRowsTest {
                 "every row has revision 1",
                 ClusterFixture.TIMEOUT,
                 () -> database.queryLong("SELECT count(*) FROM scan WHERE revision = 1") == 460);
-    }
-
-    private static Launcher createSmallHeapLauncher(Path directory) throws IOException {
-        Path script = Files.writeString(
-                directory.resolve("slicerelay"),
-                "#!/bin/sh\nSLICERELAY_JAVA_OPTS=-Xmx56m exec '"
-                        + Launcher.fromSystemProperty().script().toAbsolutePath() + "' \"$@\"\n");
-        return new Launcher(Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------")));
     }
 }

@@ -6,12 +6,22 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The {@code bin/slicerelay} script of the build under test. */
-public record Launcher(Path script) implements CommandRunner {
+/** The {@code bin/slicerelay} script of the build under test, and the JVM options to add to its own. */
+public record Launcher(Path script, String javaOptions) implements CommandRunner {
+    private static final String JAVA_OPTIONS_VARIABLE = "SLICERELAY_JAVA_OPTS";
+
+    /** Creates a launcher with the JVM options of this process's environment. */
+    public Launcher(Path script) {
+        this(script, System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
+    }
     /** Returns the launcher that the system property {@code slicerelay.launcher} names. */
     public static Launcher fromSystemProperty() {
         return new Launcher(Path.of(requireNonNull(
                 System.getProperty("slicerelay.launcher"), "The system property slicerelay.launcher is not set")));
+    }
+
+    public Launcher withJavaOption(String option) {
+        return new Launcher(script, javaOptions + " " + option);
     }
 
     @Override
@@ -20,7 +30,12 @@ public record Launcher(Path script) implements CommandRunner {
     }
 
     List<String> buildCommand(List<String> arguments) {
-        return Stream.concat(Stream.of(script.toAbsolutePath().toString()), arguments.stream())
+        return Stream.concat(
+                        Stream.of(
+                                "env",
+                                JAVA_OPTIONS_VARIABLE + "=" + javaOptions,
+                                script.toAbsolutePath().toString()),
+                        arguments.stream())
                 .toList();
     }
 }
