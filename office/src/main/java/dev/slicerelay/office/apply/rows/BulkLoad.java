@@ -33,12 +33,16 @@ public final class BulkLoad {
     /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
     private static final int NEGLIGIBLE_ROW_RATIO = 4;
 
+    /** Counting a table costs more than checking a short run, so the stored rows are assumed to be spread over this many. */
+    private static final int TYPICAL_TABLE_COUNT = 40;
+
     /** Staging a row costs as much as rebuilding the indexes of this many. */
     private static final int TABLE_ROWS_PER_STAGED_ROW = 3;
 
     private final Dialect dialect;
     private final BoundSchema schema;
-    private final boolean validatesAnyTable;
+    /** The length from which a run is written unchecked, and its foreign keys are validated afterwards. */
+    private final long minUncheckedRowCount;
     private final Map<Integer, LocalTable> unindexedTables = new LinkedHashMap<>();
     private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
 
@@ -58,7 +62,9 @@ public final class BulkLoad {
         remainingRowCount = deliveryRowCount;
         requireBulkMode();
         dialect.beginBulkMode();
-        validatesAnyTable = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount;
+        minUncheckedRowCount = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount
+                ? 0
+                : Math.min(MIN_RUN_ROW_COUNT, storedRowCount / TYPICAL_TABLE_COUNT / MERGED_ROWS_PER_CHECK);
     }
 
     public static boolean shouldUseBulkMode(long deliveryRowCount, long storedRowCount) {
@@ -76,7 +82,7 @@ public final class BulkLoad {
         }
         runRowCount += chunk.rowCount();
         List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, runOperation, chunk.changedColumns());
-        if (runRowCount >= MIN_RUN_ROW_COUNT || validatesAnyTable) {
+        if (runRowCount >= minUncheckedRowCount) {
             unvalidatedKeys.addAll(keys);
         }
         if (dialect.canDropIndexes()
