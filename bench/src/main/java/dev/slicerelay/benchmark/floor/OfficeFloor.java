@@ -34,6 +34,9 @@ public final class OfficeFloor {
     private static final String TIMED_PRAGMAS =
             "; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 0";
 
+    /** Replaces the driver's empty transaction by one that keeps statement journals in memory, and still sorts in files. */
+    private static final String BEGIN_WITH_MEMORY_JOURNAL = "COMMIT; PRAGMA temp_store = MEMORY; BEGIN IMMEDIATE; PRAGMA temp_store = FILE";
+
     /** The rows that enter or leave one office, parents first. */
     private record Difference(Path file, boolean gains, List<TableRows> tables) {
         void writeRows(Connection office, boolean inserts, FloorVariant variant) throws SQLException {
@@ -119,6 +122,7 @@ public final class OfficeFloor {
         try {
             long startMicros = Transaction.readClockMicros();
             Parallel.forEach(indexes, THREAD_COUNT, index -> {
+                executeSql(connections.get(index), BEGIN_WITH_MEMORY_JOURNAL);
                 differences
                         .get(index)
                         .writeRows(

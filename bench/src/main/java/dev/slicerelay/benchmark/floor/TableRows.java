@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** The rows of one table that a price list needs, in key order and as SQLite stores them. The first value is the key. */
 record TableRows(String table, List<Object[]> rows) {
-    private static final int ROWS_PER_STATEMENT = 32;
+    private static final int ROWS_PER_STATEMENT = 128;
 
     /** Reads the list, its prices and the catalog rows that they reference, parents first. */
     static List<TableRows> readClosure(Connection office, int listId) throws SQLException {
@@ -68,12 +68,11 @@ record TableRows(String table, List<Object[]> rows) {
         return definitions;
     }
 
-    /** OR FAIL avoids SQLite's statement journal for a multi-row insert. */
     void insertRows(Connection office) throws SQLException {
         int columnCount = 1 + TableDefinition.findTable(table).columns().size();
         executeInBatches(
                 office,
-                "INSERT OR FAIL INTO " + table + " VALUES %s",
+                "INSERT INTO " + table + " VALUES %s",
                 "(?" + ",?".repeat(columnCount - 1) + ")",
                 columnCount);
     }
