@@ -31,8 +31,9 @@ import java.util.stream.IntStream;
  * cost of a row in key order. The order affects only speed, so long keys are truncated and collations are ignored.
  */
 final class KeySorter {
-    private static final int MIN_SAMPLE_COUNT = 128;
-    private static final double MIN_ADJACENT_FRACTION = 0.75;
+    private static final int MAX_SAMPLES_PER_GROUP = 32;
+    private static final int MAX_SAMPLE_COUNT = 1 << 17;
+    private static final double MIN_ADJACENT_FRACTION = 0.6;
     private static final int GROUPS_PER_RUN = 32;
     private static final int BLOCK_BYTES = 16 * 1024;
     private static final int MAX_VALUE_BYTES = 48;
@@ -63,11 +64,11 @@ final class KeySorter {
 
     /**
      * Returns whether most rows that are neighbors in a sample are neighbors by key as well. That also accepts ordered blocks
-     * in any sequence, as a parallel copy leaves them.
+     * of a few hundred rows in any sequence, as a parallel copy leaves them.
      */
     boolean isMostlyOrdered(int groupCount, IntFunction<RowGroup> groups) {
         List<SortedRow> sample = new ArrayList<>();
-        int samplesPerGroup = Math.ceilDiv(MIN_SAMPLE_COUNT, groupCount);
+        int samplesPerGroup = Math.clamp(MAX_SAMPLE_COUNT / groupCount, 1, MAX_SAMPLES_PER_GROUP);
         for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
             RowGroup group = groups.apply(groupIndex);
             int stride = Math.ceilDiv(group.rowCount(), samplesPerGroup);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.Mirror;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -71,8 +72,9 @@ class PlanBuilderTest {
 
     @Test
     void orderedBlocksKeepTheirStorageOrder() throws IOException {
-        List<Integer> ids = new ArrayList<>(SORTED_IDS);
-        Collections.rotate(ids, ROW_COUNT / 3);
+        List<Integer> ids = SORTED_IDS.stream()
+                .sorted(Comparator.comparingLong(id -> Hashing.addLong(0, id / (GROUP_ROW_COUNT / 4))))
+                .toList();
         assertThat(planEachOperation(1, ids).values()).containsExactly(ids, ids, ids);
     }
 

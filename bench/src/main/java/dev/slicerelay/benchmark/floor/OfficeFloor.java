@@ -35,7 +35,8 @@ public final class OfficeFloor {
             "; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA wal_autocheckpoint = 0";
 
     /** Replaces the driver's empty transaction by one that keeps statement journals in memory, and still sorts in files. */
-    private static final String BEGIN_WITH_MEMORY_JOURNAL = "COMMIT; PRAGMA temp_store = MEMORY; BEGIN IMMEDIATE; PRAGMA temp_store = FILE";
+    private static final String BEGIN_WITH_MEMORY_JOURNAL =
+            "COMMIT; PRAGMA temp_store = MEMORY; BEGIN IMMEDIATE; PRAGMA temp_store = FILE";
 
     /** The rows that enter or leave one office, parents first. */
     private record Difference(Path file, boolean gains, List<TableRows> tables) {

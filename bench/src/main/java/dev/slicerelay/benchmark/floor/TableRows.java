@@ -71,10 +71,7 @@ record TableRows(String table, List<Object[]> rows) {
     void insertRows(Connection office) throws SQLException {
         int columnCount = 1 + TableDefinition.findTable(table).columns().size();
         executeInBatches(
-                office,
-                "INSERT INTO " + table + " VALUES %s",
-                "(?" + ",?".repeat(columnCount - 1) + ")",
-                columnCount);
+                office, "INSERT INTO " + table + " VALUES %s", "(?" + ",?".repeat(columnCount - 1) + ")", columnCount);
     }
 
     void deleteRows(Connection office) throws SQLException {

@@ -43,6 +43,7 @@ public final class BulkLoad {
     private final BoundSchema schema;
     /** The length from which a run is written unchecked, and its foreign keys are validated afterwards. */
     private final long minUncheckedRowCount;
+
     private final Map<Integer, LocalTable> unindexedTables = new LinkedHashMap<>();
     private final Set<LocalCatalog.LocalForeignKey> unvalidatedKeys = new LinkedHashSet<>();
 
