@@ -53,7 +53,7 @@ final class JournalReader {
         JournalQuery.TupleStream tuples = JournalQuery.queryTuples(connection, horizons);
         JournalTuple tuple = tuples.readTuple();
         Position start = horizons.getFirst().position();
-        Queue<JournalBatch> pending = new ArrayDeque<>();
+        Queue<DecodingPipeline> pending = new ArrayDeque<>();
         long pendingBytes = 0;
         try {
             for (int index = 1; index < horizons.size(); index++) {
@@ -68,14 +68,16 @@ final class JournalReader {
                 JournalBatch batch = new JournalBatch(
                         horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
                                 skippedTables.clone());
-                pending.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
+                pending.add(pipeline);
                 while (tuple != null && tuple.batchIndex() == index) {
                     pendingBytes += tuple.countBytes();
                     pipeline.addTuple(tuple);
                     tuple = tuples.readTuple();
                 }
-                pipeline.finishBatch();
+                if (pending.size() > 1) {
+                    pipeline.decodeAhead();
+                }
             }
             if (tuple != null) {
                 throw new IllegalStateException("the journal query returned records out of batch order");
@@ -83,8 +85,8 @@ final class JournalReader {
             requireCoverage(connection, start);
             drainBatches(pending, consumer);
         } finally {
-            for (JournalBatch batch : pending) {
-                batch.changes().close();
+            for (DecodingPipeline pipeline : pending) {
+                pipeline.getBatch().changes().close();
             }
         }
     }
@@ -96,11 +98,12 @@ final class JournalReader {
         }
     }
 
-    private static void drainBatches(Queue<JournalBatch> pending, BatchConsumer consumer)
+    private static void drainBatches(Queue<DecodingPipeline> pending, BatchConsumer consumer)
             throws SQLException, IOException {
         while (!pending.isEmpty()) {
-            consumer.acceptBatch(pending.element());
-            pending.remove().changes().close();
+            pending.element().finishBatch();
+            consumer.acceptBatch(pending.element().getBatch());
+            pending.remove().getBatch().changes().close();
         }
     }
 }
