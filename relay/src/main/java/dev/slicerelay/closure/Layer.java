@@ -139,14 +139,9 @@ final class Layer implements AutoCloseable {
         }
     }
 
-    /** Continues a chain of rows to their set ids. */
-    Prefetcher followSets(Prefetcher rows) {
-        return rows.followValues(setsByRow);
-    }
-
     /** Ends a chain of rows at their sets. */
     void prefetchSets(Prefetcher rows) {
-        sets.prefetchSets(followSets(rows));
+        sets.prefetchSets(rows.followValues(setsByRow));
     }
 
     private void evaluateCyclicRow(int row, boolean usesInternalInputs) {

@@ -42,7 +42,6 @@ public final class Mirror implements Slices, AutoCloseable {
     private final OfficeDirectory offices;
     private final List<TableGraph> tables = new ArrayList<>();
     private final List<Stage> stages;
-    private final BatchWriter writer;
     private final GraphBindings bindings;
     private final ChangeSet emptyChangeSet;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
@@ -61,7 +60,6 @@ public final class Mirror implements Slices, AutoCloseable {
         GraphBuilder builder = new GraphBuilder(definition, storage, offices, tables);
         stages = builder.buildStages();
         bindings = builder.getBindings();
-        writer = new BatchWriter(tables, storage.getWorkers());
         emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
@@ -114,18 +112,18 @@ public final class Mirror implements Slices, AutoCloseable {
 
     public void upsertRow(int table, byte[] image) {
         startWrite("upsertRow");
-        runWrite(() -> writer.upsertRow(table, image));
+        runWrite(() -> tables.get(table).upsertRow(image));
     }
 
     public void deleteRow(int table, byte[] key) {
         startWrite("deleteRow");
-        runWrite(() -> writer.deleteRow(table, key));
+        runWrite(() -> tables.get(table).deleteRow(key));
     }
 
     /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
     public void replaceTable(int table) {
         startWrite("replaceTable");
-        runWrite(() -> writer.deleteAllRows(table));
+        runWrite(() -> tables.get(table).deleteAllRows());
     }
 
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */
@@ -153,9 +151,9 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     private ChangeSet finishBatch(Position position) {
-        writer.finishWrites();
+        tables.forEach(TableGraph::applyDeletes);
         toggleOffices();
-        writer.linkWrittenRows();
+        tables.forEach(TableGraph::linkWrittenRows);
         if (!offices.getResolvedMarkers().isEmpty()) {
             tables.forEach(TableGraph::resolveNewOffices);
         }
