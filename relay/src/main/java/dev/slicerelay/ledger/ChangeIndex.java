@@ -3,9 +3,9 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.RowImages;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Finds the entries of a change set that concern one office. Immutable.
@@ -17,8 +17,7 @@ import java.util.stream.IntStream;
 final class ChangeIndex {
     private static final long MAX_MASK_BYTES = 256L << 20;
     private static final int MAX_UNMASKED_BLOCK_COUNT = 2048;
-    private static final int BLOCKS_PER_TASK = 32;
-    private static final int MIN_PARALLEL_ENTRY_COUNT = 1 << 15;
+    private static final int BLOCKS_PER_TASK = 64;
     private static final long[] NO_MASKS = {};
 
     private final ChangeSet changes;
@@ -49,9 +48,7 @@ final class ChangeIndex {
         blockCount = Math.ceilDiv(changes.size(), blockSize);
         blockOffices = new long[wordCount * blockCount];
         blockMasks = new long[blockCount][];
-        IntStream tasks = IntStream.range(0, Math.ceilDiv(blockCount, BLOCKS_PER_TASK));
-        (changes.size() < MIN_PARALLEL_ENTRY_COUNT ? tasks : tasks.parallel())
-                .forEach(task -> indexBlocks(task * BLOCKS_PER_TASK));
+        ParallelTasks.runTasks(Math.ceilDiv(blockCount, BLOCKS_PER_TASK), task -> indexBlocks(task * BLOCKS_PER_TASK));
     }
 
     long computeByteCount() {
@@ -153,9 +150,10 @@ final class ChangeIndex {
 
     private void indexBlocks(int firstBlock) {
         int endBlock = Math.min(blockCount, firstBlock + BLOCKS_PER_TASK);
-        changes.prefetchSets(sets, firstBlock * blockSize, getBlockEnd(endBlock - 1));
+
         BlockIndexer indexer = new BlockIndexer();
         for (int block = firstBlock; block < endBlock; block++) {
+            changes.prefetchSets(sets, block * blockSize, getBlockEnd(block));
             indexer.indexBlock(block);
         }
     }

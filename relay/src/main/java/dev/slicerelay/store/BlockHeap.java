@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Blocks of up to one chunk in a {@link PagedArray}, in four size classes per power of two. A block is identified by its
@@ -19,11 +20,13 @@ final class BlockHeap {
 
     private static final int CHUNK_WORDS = PagedArray.CHUNK_BYTES / Long.BYTES;
     private static final int MAX_WORDS = Integer.MAX_VALUE - SetStore.FIRST_STORED_SET;
+    private static final int MAX_SPARE_BYTES = 8 << 20;
     private static final VarHandle INT_VIEW =
             MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final PagedArray array;
     private final Scalar usedWords;
+    private final ReentrantLock growthLock = new ReentrantLock();
 
     /** A stack for each size class. A list through the blocks themselves would cost a cache miss for each. */
     private final PagedArray[] freeBlocks = new PagedArray[SIZE_CLASS_COUNT];
@@ -65,7 +68,24 @@ final class BlockHeap {
     }
 
     /** Pushes {@code count} free or new blocks on {@code stack}. */
-    synchronized void takeBlocks(int sizeClass, int count, IntArrayList stack) {
+    void takeBlocks(int sizeClass, int count, IntArrayList stack) {
+        long usedBytes = assignBlocks(sizeClass, count, stack);
+        long targetBytes = usedBytes + Math.min(usedBytes / 16, MAX_SPARE_BYTES);
+        // New memory is slow to zero, so one thread adds it early while the others continue.
+        if (usedBytes > array.getReservedBytes()) {
+            growthLock.lock();
+        } else if (targetBytes <= array.getReservedBytes() || !growthLock.tryLock()) {
+            return;
+        }
+        try {
+            array.growTo(targetBytes);
+        } finally {
+            growthLock.unlock();
+        }
+    }
+
+    /** As {@link #takeBlocks}, but only returns the size that must be reserved. */
+    private synchronized long assignBlocks(int sizeClass, int count, IntArrayList stack) {
         Scalar freeCount = freeCounts[sizeClass];
         for (int index = 0; index < count; index++) {
             stack.push(
@@ -73,6 +93,7 @@ final class BlockHeap {
                             ? freeBlocks[sizeClass].getInt(freeCount.getAndAdd(-1) - 1)
                             : appendBlock(getWordCount(sizeClass)));
         }
+        return usedWords.get() * Long.BYTES;
     }
 
     /** Pops {@code count} blocks from {@code stack} and frees them. */
@@ -91,7 +112,7 @@ final class BlockHeap {
             throw new IllegalStateException("the office sets or their counts exceed the limit of 16 GiB");
         }
         usedWords.set(block + wordCount);
-        array.growTo(usedWords.get() * Long.BYTES);
+
         return (int) block;
     }
 

@@ -21,20 +21,30 @@ final class DecodedSetCache {
         this.sets = sets;
     }
 
-    /** Returns the members of a stored set, which the caller must not modify, and which are valid until the next call. */
-    long[] getWords(int set) {
-        int wordCount = sets.getWordCount();
+    /** As {@link SetStore#addWords}. */
+    void addWords(int set, long[] target) {
+        // The set of one row is an input of few unions, and would only evict others.
+        if (set < SetStore.FIRST_STORED_SET || !(containsSet(set) || sets.isShared(set))) {
+            sets.addWords(set, target);
+            return;
+        }
+        long[] words = getWords(set);
+        for (int index = 0; index < words.length; index++) {
+            target[index] |= words[index];
+        }
+    }
+
+    private long[] getWords(int set) {
         int entry = getEntry(set);
-        long tag = getTag(set);
         long[] words = bitmaps[entry];
-        if (words == null || words.length != wordCount) {
-            words = new long[wordCount];
+        if (words == null || words.length != sets.getWordCount()) {
+            words = new long[sets.getWordCount()];
             bitmaps[entry] = words;
-        } else if (tags[entry] == tag) {
+        } else if (tags[entry] == getTag(set)) {
             return words;
         }
         sets.copyWords(set, words);
-        tags[entry] = tag;
+        tags[entry] = getTag(set);
         return words;
     }
 

@@ -94,6 +94,13 @@ public final class PagedArray {
         if (byteCount <= capacity) {
             return;
         }
+        boolean[][] oldFlags = dirtyFlags;
+        int flagBlockCount = (int) Math.ceilDiv(byteCount, FLAG_BLOCK_LENGTH * PAGE_BYTES);
+        if (flagBlockCount > oldFlags.length) {
+            boolean[][] flags = new boolean[flagBlockCount][];
+            Arrays.setAll(flags, block -> block < oldFlags.length ? oldFlags[block] : new boolean[FLAG_BLOCK_LENGTH]);
+            dirtyFlags = flags;
+        }
         if (capacity < CHUNK_BYTES) {
             // The first chunk grows by copying, so that a small table needs little memory.
             int size = (int) Math.clamp(2 * Long.highestOneBit(byteCount - 1), PAGE_BYTES, (long) CHUNK_BYTES);
@@ -103,12 +110,6 @@ public final class PagedArray {
         }
         if (byteCount > capacity) {
             addChunks((int) (capacity >> CHUNK_SHIFT), (int) Math.ceilDiv(byteCount, CHUNK_BYTES));
-        }
-        boolean[][] oldFlags = dirtyFlags;
-        if (getPageCount() > oldFlags.length * FLAG_BLOCK_LENGTH) {
-            boolean[][] flags = new boolean[Math.ceilDiv(getPageCount(), FLAG_BLOCK_LENGTH)][];
-            Arrays.setAll(flags, block -> block < oldFlags.length ? oldFlags[block] : new boolean[FLAG_BLOCK_LENGTH]);
-            dirtyFlags = flags;
         }
     }
 
@@ -159,7 +160,11 @@ public final class PagedArray {
         return getChunk(offset);
     }
 
-    int getPageCount() {
+    long getReservedBytes() {
+        return capacity;
+    }
+
+    private int getPageCount() {
         return (int) (capacity >> PAGE_SHIFT);
     }
 

@@ -159,6 +159,11 @@ public final class SetStore implements OfficeSets {
         return HEADER_BYTES + (length > 0 ? length * Long.BYTES : -length * Character.BYTES);
     }
 
+    /** Returns whether a stored set has several references. The result may be stale while workers run. */
+    boolean isShared(int set) {
+        return heap.getInt(set - FIRST_STORED_SET, 0) > 1;
+    }
+
     public void retainSet(int set) {
         if (set >= FIRST_STORED_SET) {
             heap.addInt(set - FIRST_STORED_SET, 0, 1);

@@ -27,18 +27,7 @@ public final class SetUnion {
         if (set == ALL || (firstSet == EMPTY && !isDecoded)) {
             firstSet = set;
         } else if (set != EMPTY && set != firstSet) {
-            addWords(set, editWords());
-        }
-    }
-
-    private void addWords(int set, long[] target) {
-        if (set < SetStore.FIRST_STORED_SET) {
-            sets.addWords(set, target);
-            return;
-        }
-        long[] added = decodedSets.getWords(set);
-        for (int index = 0; index < added.length; index++) {
-            target[index] |= added[index];
+            decodedSets.addWords(set, editWords());
         }
     }
 
@@ -52,7 +41,7 @@ public final class SetUnion {
         if (!isDecoded) {
             isDecoded = true;
             Arrays.fill(words, 0, sets.getWordCount(), 0);
-            addWords(firstSet, words);
+            decodedSets.addWords(firstSet, words);
         }
         return words;
     }
@@ -69,13 +58,10 @@ public final class SetUnion {
         if (isCandidateExact) {
             return hasEqualMembers(currentSet, candidate) ? currentSet : candidate;
         }
-        // The current set bypasses the cache, because no other row needs it.
-        sets.addWords(currentSet, clearComparedWords());
-        if (currentSet != ALL && matchesComparedWords()) {
+        if (matchesWords(currentSet)) {
             return currentSet;
         }
-        addWords(candidate, clearComparedWords());
-        return matchesComparedWords() ? candidate : sets.createSet(words, allocator);
+        return matchesWords(candidate) ? candidate : sets.createSet(words, allocator);
     }
 
     public boolean hasEqualMembers(int oldSet, int newSet) {
@@ -91,12 +77,10 @@ public final class SetUnion {
         return oldSet == ALL || delta.getLostOffices() != EMPTY;
     }
 
-    private long[] clearComparedWords() {
-        Arrays.fill(comparedWords, 0, sets.getWordCount(), 0);
-        return comparedWords;
-    }
-
-    private boolean matchesComparedWords() {
-        return Arrays.equals(words, 0, sets.getWordCount(), comparedWords, 0, sets.getWordCount());
+    private boolean matchesWords(int set) {
+        int wordCount = sets.getWordCount();
+        Arrays.fill(comparedWords, 0, wordCount, 0);
+        decodedSets.addWords(set, comparedWords);
+        return set != ALL && Arrays.equals(words, 0, wordCount, comparedWords, 0, wordCount);
     }
 }
