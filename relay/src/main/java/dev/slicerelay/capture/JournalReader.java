@@ -18,6 +18,9 @@ final class JournalReader {
     private static final long MEMORY_LIMIT =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+    /** About what socket buffers hold, so that the source produces the next batches while these are applied. */
+    private static final long MAX_PENDING_BYTES = 1 << 20;
+
     private final Source source;
     private final Schema schema;
     private final Path spillDirectory;
@@ -57,7 +60,7 @@ final class JournalReader {
         long pendingBytes = 0;
         try {
             for (int index = 1; index < horizons.size(); index++) {
-                if (pendingBytes > MEMORY_LIMIT / 4) {
+                if (pendingBytes > MAX_PENDING_BYTES) {
                     try (Connection idleConnection = source.getConnection()) {
                         requireCoverage(idleConnection, start);
                     }

@@ -123,6 +123,13 @@ class MirrorTest {
         for (int move = 0; move < 12; move++) {
             data.moveList(mirror, move % 8, move < 8);
             commitAndRelease();
+            // The rows of these batches gain or lose a single office.
+            upsertRow(Entity.ASSIGNMENT, 1_000_000, 250 + move / 2, move % 3);
+            commitAndRelease();
+            for (int customer = move; customer < data.getRowCount(Entity.CUSTOMER); customer += 20) {
+                upsertRow(Entity.CUSTOMER, customer, customer % 300);
+            }
+            commitAndRelease();
         }
         checkpoint.join();
         try (Mirror reloaded = Mirror.create(otherDirectory, mirror.getDefinition())) {
