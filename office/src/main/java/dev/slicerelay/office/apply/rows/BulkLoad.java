@@ -28,8 +28,8 @@ public final class BulkLoad {
     private static final int MIN_RUN_ROW_COUNT = 2_000;
     /** A merge validates this many rows in the time that the database needs to check the references of one. */
     private static final int MERGED_ROWS_PER_CHECK = 50;
-    /** A rebuild pays off at a tenth of the table. The length of a run is unknown, so one that has reached a quarter of that is assumed to continue. */
-    private static final int TABLE_ROWS_PER_RUN_ROW = 40;
+    /** Maintaining the indexes for one row costs as much as rebuilding them for this many. */
+    private static final int TABLE_ROWS_PER_RUN_ROW = 16;
     /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
     private static final int NEGLIGIBLE_ROW_RATIO = 4;
 
@@ -41,6 +41,8 @@ public final class BulkLoad {
 
     private final Dialect dialect;
     private final BoundSchema schema;
+    private final RunLookahead lookahead;
+    private final long deliveryRowCount;
     /** The length from which a run is written unchecked, and its foreign keys are validated afterwards. */
     private final long minUncheckedRowCount;
 
@@ -54,13 +56,19 @@ public final class BulkLoad {
     /** The row count of the run's table, or -1 before it is needed. */
     private long tableRowCount;
 
-    private long remainingRowCount;
     private boolean staging;
 
-    BulkLoad(Dialect dialect, BoundSchema schema, long deliveryRowCount, long storedRowCount) throws SQLException {
+    BulkLoad(
+            Dialect dialect,
+            BoundSchema schema,
+            Iterable<Message.Chunk> chunks,
+            long deliveryRowCount,
+            long storedRowCount)
+            throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
-        remainingRowCount = deliveryRowCount;
+        this.deliveryRowCount = deliveryRowCount;
+        lookahead = new RunLookahead(chunks);
         requireBulkMode();
         dialect.beginBulkMode();
         minUncheckedRowCount = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount
@@ -72,8 +80,8 @@ public final class BulkLoad {
         return deliveryRowCount >= Math.max(MIN_DELIVERY_ROW_COUNT, storedRowCount / MERGED_ROWS_PER_CHECK);
     }
 
-    /** Prepares for writing {@code chunk} with no checks. Returns false if checking its rows costs less. */
-    boolean prepareChunk(BoundTable table, Message.Chunk chunk) throws SQLException {
+    /** Prepares for writing {@code chunk}, which starts at the delivery's row {@code firstRow}, with no checks. Returns false if checking its rows costs less. */
+    boolean prepareChunk(BoundTable table, Message.Chunk chunk, long firstRow) throws SQLException {
         if (chunk.table() != runTable || chunk.operation() != runOperation) {
             runTable = chunk.table();
             runOperation = chunk.operation();
@@ -89,9 +97,8 @@ public final class BulkLoad {
         if (dialect.canDropIndexes()
                 && runRowCount >= MIN_RUN_ROW_COUNT
                 && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
-            deferIndexMaintenance(table);
+            deferIndexMaintenance(table, firstRow);
         }
-        remainingRowCount -= chunk.rowCount();
         return unvalidatedKeys.containsAll(keys);
     }
 
@@ -143,7 +150,7 @@ public final class BulkLoad {
         }
     }
 
-    private void deferIndexMaintenance(BoundTable table) throws SQLException {
+    private void deferIndexMaintenance(BoundTable table, long firstRow) throws SQLException {
         if (staging || unindexedTables.containsKey(runTable)) {
             return;
         }
@@ -151,9 +158,9 @@ public final class BulkLoad {
             tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName());
         }
         staging = runOperation == Operation.INSERT
-                && tableRowCount > TABLE_ROWS_PER_STAGED_ROW * remainingRowCount
+                && tableRowCount > TABLE_ROWS_PER_STAGED_ROW * (deliveryRowCount - firstRow)
                 && dialect.beginStaging(table);
-        if (!staging && runRowCount >= tableRowCount / TABLE_ROWS_PER_RUN_ROW) {
+        if (!staging && lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
             unindexedTables.put(runTable, table.getLocal());
             dropIndexes(table.getLocal());
         }

@@ -82,14 +82,16 @@ public final class ChangeApplier {
     public void applyChunks(Iterable<Message.Chunk> chunks, long expectedRowCount, long storedRowCount)
             throws SQLException {
         if (mode == ApplyMode.BULK) {
-            bulkLoad = new BulkLoad(dialect, schema, expectedRowCount, storedRowCount);
+            bulkLoad = new BulkLoad(dialect, schema, chunks, expectedRowCount, storedRowCount);
         }
+        long firstRow = 0;
         for (Message.Chunk chunk : chunks) {
-            applyChunk(chunk);
+            applyChunk(chunk, firstRow);
+            firstRow += chunk.rowCount();
         }
     }
 
-    private void applyChunk(Message.Chunk chunk) throws SQLException {
+    private void applyChunk(Message.Chunk chunk, long firstRow) throws SQLException {
         if (chunk.rowCount() == 0) {
             return;
         }
@@ -106,7 +108,7 @@ public final class ChangeApplier {
         RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
         if (table.allowsDirect(chunk.operation())
                 && !isNearPendingChanges(table, isDelete, rows)
-                && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk))) {
+                && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk, firstRow))) {
             cycleHasDirectWrites = true;
             if (writer.writeChunk(
                     table,
