@@ -22,6 +22,9 @@ final class DeliveryReceiver {
 
     private static final long STREAMING_CHUNK_TIMEOUT_MILLIS = 10_000;
 
+    /** Deleted keys compress so well that half a million fit the spool's memory. */
+    private static final int MIN_STREAMING_ROW_COUNT = 20_000;
+
     private final OfficeDatabase database;
     private final Spool spool;
     private final OfficeSession.Environment environment;
@@ -97,9 +100,10 @@ final class DeliveryReceiver {
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
             streaming.onChunkSpooled();
-        } else if (executor != null && spool.isOnDisk()) {
+        } else if (executor != null && (spool.isOnDisk() || spool.getRowCount() >= MIN_STREAMING_ROW_COUNT)) {
             long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
             if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
+                spool.moveToDisk();
                 streaming = StreamingApply.start(executor, database, current.schema(), current.begin(), spool);
             }
         }

@@ -52,12 +52,13 @@ public final class Spool implements Iterable<Chunk> {
         if (chunk.rowCount() > 0) {
             tables.set(chunk.table());
         }
-        if (byteCount + (long) chunkCount * CHUNK_OVERHEAD_BYTES > memoryLimitBytes) {
-            writeChunks();
+        if (file != null || byteCount + (long) chunkCount * CHUNK_OVERHEAD_BYTES > memoryLimitBytes) {
+            moveToDisk();
         }
     }
 
-    private void writeChunks() {
+    /** Moves the chunks, and all later ones, to the file. */
+    void moveToDisk() {
         try {
             if (file == null) {
                 file = new SpoolFile(directory);
