@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * evenly, the disk is idle until all have computed, and the cores are idle afterwards. Queuing overlaps one office's
  * flush with the next one's computation, and keeps run queues short for live deliveries.
  *
- * <p>A large delete is the shorter job, and revokes rows. It does not queue, but suspends the holder of one permit.
+ * <p>A large delete is the shorter job, and revokes rows. It does not queue, but suspends holders of permits.
  *
  * <p>Permit {@code i} is a lock on byte {@code i} of a file, and its suspension a lock on byte {@code permitCount + i}, so a
  * crash releases both. The file is modified whenever a wait starts or succeeds. All this affects only speed. Not thread-safe.
@@ -36,9 +36,13 @@ import org.slf4j.LoggerFactory;
 public final class LoadPermit {
     private static final Logger LOG = LoggerFactory.getLogger(LoadPermit.class);
     private static final int MIN_ROW_COUNT = 10_000;
+    private static final int MIN_PARALLEL_ROW_COUNT = 1_000_000;
     private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** About the time for which a permit is held. */
     private static final long CONTENTION_MILLIS = 4_000;
+
+    /** Queued offices still receive and decrypt their chunks, which takes about half of the cores at first. */
+    private static final int SUSPENSIONS_PER_DELETE = 2;
 
     private final Path file;
     private final int permitCount;
@@ -79,6 +83,13 @@ public final class LoadPermit {
                 && file.toFile().length() > 0;
     }
 
+    /** Returns whether the transaction is long enough to gain from more cores, and no other office is waiting for them. */
+    public boolean allowsWorkerThreads() {
+        return writtenRowCount >= MIN_PARALLEL_ROW_COUNT
+                && Runtime.getRuntime().availableProcessors() > 1
+                && !isContended();
+    }
+
     /** Counts rows that the transaction is about to insert or update. Once they make it large, waits until it may run. */
     public void admitWrites(int rowCount) {
         writtenRowCount += rowCount;
@@ -98,7 +109,7 @@ public final class LoadPermit {
         }
     }
 
-    /** Counts rows that the transaction is about to delete, and suspends a permit when they first make it large. */
+    /** Counts rows that the transaction is about to delete, and suspends permits when they first make it large. */
     public void admitDeletes(int rowCount) {
         deletedRowCount += rowCount;
         if (deletedRowCount < MIN_ROW_COUNT || deletedRowCount - rowCount >= MIN_ROW_COUNT || channel != null) {
@@ -106,7 +117,9 @@ public final class LoadPermit {
         }
         try {
             openFile();
-            lockFirstFreeByte(permitCount);
+            for (int count = 0; count < SUSPENSIONS_PER_DELETE; count++) {
+                lockFirstFreeByte(permitCount);
+            }
         } catch (IOException e) {
             LOG.debug("Continuing without suspending a permit in {}", file, e);
         }

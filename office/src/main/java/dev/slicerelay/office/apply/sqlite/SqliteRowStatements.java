@@ -26,11 +26,15 @@ import org.sqlite.core.CoreStatement;
 
 /** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
+    /** These threads shorten a large index build by a third, for half as much CPU time again. More gain nothing. */
+    private static final int SORT_THREAD_COUNT = 2;
+
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final LoadPermit permit;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
+    private boolean sortsInParallel;
     private @Nullable StagingTable staging;
     private @Nullable PreparedGroup lastGroup;
 
@@ -72,7 +76,7 @@ final class SqliteRowStatements implements RowStatements {
     /** A multi-row statement journals each page that it changes, and a secondary index adds a page per row. */
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
-        permit.admitWrites(rows.size());
+        admitWrites(rows);
         if (staging != null) {
             return executeRows(staging.getStatements().getInsert(true), rows, true);
         }
@@ -84,7 +88,7 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        permit.admitWrites(rows.size());
+        admitWrites(rows);
         return executeRows(getStatements(table).getUpdate(columns), rows, false);
     }
 
@@ -122,6 +126,14 @@ final class SqliteRowStatements implements RowStatements {
         RowDecoder decoder = codec.createDecoder(
                 schema, table, BoundTable.listIndexes(schema.getTable(table).columns()));
         session.scanRows(sql, result -> consumer.accept(decoder.mapRow(result)));
+    }
+
+    private void admitWrites(RowBatch rows) throws SQLException {
+        permit.admitWrites(rows.size());
+        if (permit.allowsWorkerThreads() != sortsInParallel) {
+            session.executeSql("PRAGMA threads = " + (sortsInParallel ? 0 : SORT_THREAD_COUNT));
+            sortsInParallel = !sortsInParallel;
+        }
     }
 
     private TableStatements getStatements(BoundTable table) {
