@@ -49,7 +49,7 @@ final class LocalRole extends FaultTestRole {
     @Option(
             names = "--soak",
             description =
-                    "Sample memory and disk use and require a plateau. Never restarts the first relay and office.")
+                    "Sample memory and disk use and require it to be bounded. Never restarts the first relay and office.")
     private boolean soak;
 
     private final List<InjectableFault> faults = new ArrayList<>();

@@ -94,7 +94,7 @@ final class ResourceSampler {
             report.logEvent(summary);
             long toleranceBytes = series.startsWith(SOURCE_NAME) ? SOURCE_TOLERANCE_BYTES : NODE_TOLERANCE_BYTES;
             if (lateMedian - toleranceBytes > earlyMaximum * MAX_GROWTH_FACTOR) {
-                report.addFailure("No plateau in " + summary);
+                report.addFailure("Unbounded growth in " + summary);
             }
         });
     }

@@ -26,11 +26,11 @@ public final class Change {
     long storedByteCount;
 
     @Nullable
-    Blockage blockage;
+    PendingCause pendingCause;
 
-    /** The blockage before a retry. It needs no saving if the retry ends with an equal one. */
+    /** The cause before a retry. It needs no saving if the retry ends with an equal one. */
     @Nullable
-    Blockage savedBlockage;
+    PendingCause savedPendingCause;
 
     Change(int table, byte[] key, byte @Nullable [] image) {
         this.table = table;
@@ -50,7 +50,7 @@ public final class Change {
 
     /** Returns whether the change is not blocked and differs from {@link #storedImage}. */
     boolean needsWrite() {
-        return blockage == null && !Arrays.equals(image, storedImage);
+        return pendingCause == null && !Arrays.equals(image, storedImage);
     }
 
     /** Returns the columns in which an update differs from the stored row. */
@@ -70,7 +70,7 @@ public final class Change {
         return requireNonNull(storedImage);
     }
 
-    Blockage getBlockage() {
-        return requireNonNull(blockage);
+    PendingCause getPendingCause() {
+        return requireNonNull(pendingCause);
     }
 }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * foreign key cycle, whose checked inserts and updates are therefore resolved as a group after its last chunk.
  */
 public final class ChangeApplier {
-    private static final Blockage UNTRIED = new Blockage(ExceptionEntry.State.HELD, "", "", false);
+    private static final PendingCause UNTRIED = new PendingCause(ExceptionEntry.State.HELD, "", "", false);
 
     private final Dialect dialect;
     private final BoundSchema schema;
@@ -133,8 +133,8 @@ public final class ChangeApplier {
     /** Tries definitely blocked changes again. */
     public void retryChanges(List<Change> changes) throws SQLException {
         for (Change change : changes) {
-            change.savedBlockage = change.blockage;
-            change.blockage = null;
+            change.savedPendingCause = change.pendingCause;
+            change.pendingCause = null;
         }
         List<Integer> tables =
                 changes.stream().map(change -> change.table).distinct().sorted().toList();
@@ -231,7 +231,7 @@ public final class ChangeApplier {
         }
         if (openCycle >= 0) {
             for (Change change : changes) {
-                change.blockage = UNTRIED;
+                change.pendingCause = UNTRIED;
                 pending.putChange(change, Phase.QUEUED);
                 cycleHasQueuedChanges = true;
             }
@@ -250,15 +250,15 @@ public final class ChangeApplier {
         writer.writeChanges(table, changes);
         boolean mayBeMissingParent = hasPendingChildren(table);
         for (Change change : changes) {
-            if (change.blockage != null) {
-                if (!change.blockage.equals(change.savedBlockage)) {
-                    pending.putChange(change, change.blockage.definite() ? Phase.BLOCKED : Phase.QUEUED);
+            if (change.pendingCause != null) {
+                if (!change.pendingCause.equals(change.savedPendingCause)) {
+                    pending.putChange(change, change.pendingCause.definite() ? Phase.BLOCKED : Phase.QUEUED);
                 }
             } else if (change.id != 0 || (mayBeMissingParent && !change.isDelete())) {
                 pending.queueDependents(change);
             }
         }
-        pending.removeChanges(Change.selectMatching(changes, change -> change.blockage == null && change.id != 0));
+        pending.removeChanges(Change.selectMatching(changes, change -> change.pendingCause == null && change.id != 0));
     }
 
     private void enterCycle(int cycle) throws SQLException {

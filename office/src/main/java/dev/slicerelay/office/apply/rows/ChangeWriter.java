@@ -143,13 +143,13 @@ public final class ChangeWriter {
                 });
     }
 
-    /** Writes the changes that {@link Change#needsWrite}, and sets the blockage of each refused one. */
+    /** Writes the changes that {@link Change#needsWrite}, and sets the cause of each refused one. */
     void writeChanges(BoundTable table, List<Change> changes) throws SQLException {
         RowReader row = new RowReader(table.getTable().columns());
         for (Change change : changes) {
             RowStub stub = change.isDelete() ? null : RowStub.findStub(row.wrap(change.getImage()));
             if (stub != null) {
-                change.blockage = Blockage.forRefusal(stub.formatReason(), true);
+                change.pendingCause = PendingCause.forRefusal(stub.formatReason(), true);
             }
         }
         writeParts(table, Change.selectMatching(changes, Change::needsWrite));
@@ -174,7 +174,8 @@ public final class ChangeWriter {
                         write.operation(),
                         write.columns(),
                         write.createBatch(table),
-                        (message, index) -> write.changes().get(index).blockage = Blockage.forRefusal(message, true));
+                        (message, index) ->
+                                write.changes().get(index).pendingCause = PendingCause.forRefusal(message, true));
             }
             isolateRefusals(
                     Change.selectMatching(changes, Change::needsWrite),
@@ -184,8 +185,8 @@ public final class ChangeWriter {
     }
 
     private void markRefused(Change change, SQLException error) {
-        change.blockage =
-                Blockage.forRefusal(dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
+        change.pendingCause = PendingCause.forRefusal(
+                dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
     }
 
     private void isolateRefusals(

@@ -35,7 +35,7 @@ final class GroupDependencies {
     private final BitSet blockedIds = new BitSet();
     private final BitSet unpropagatedIds = new BitSet();
 
-    /** {@code indefinitePhase} is the next phase of a change whose blockage is not definite. */
+    /** {@code indefinitePhase} is the next phase of a change whose cause is not definite. */
     GroupDependencies(BoundSchema schema, PendingChanges pending, Phase indefinitePhase) {
         this.schema = schema;
         this.pending = pending;
@@ -64,7 +64,7 @@ final class GroupDependencies {
         }
     }
 
-    /** Removes those of {@code changes} that have a blockage from the group, and then their dependents. */
+    /** Removes those of {@code changes} that have a cause from the group, and then their dependents. */
     void removeBlocked(List<Change> changes) throws SQLException {
         markBlocked(changes);
         while (!unpropagatedIds.isEmpty()) {
@@ -76,10 +76,10 @@ final class GroupDependencies {
 
     private void markBlocked(List<Change> changes) throws SQLException {
         for (Change change : changes) {
-            if (change.blockage != null && !blockedIds.get(change.id)) {
+            if (change.pendingCause != null && !blockedIds.get(change.id)) {
                 blockedIds.set(change.id);
                 unpropagatedIds.set(change.id);
-                pending.putChange(change, change.getBlockage().definite() ? Phase.BLOCKED : indefinitePhase);
+                pending.putChange(change, change.getPendingCause().definite() ? Phase.BLOCKED : indefinitePhase);
             }
         }
     }
@@ -90,20 +90,21 @@ final class GroupDependencies {
         if (!change.isDelete()) {
             blockDependents(
                     encodeReferencedValues(Kind.PARENT_WRITTEN, table.getChildLinks(), change.getImage()),
-                    Blockage.forPendingParent(label, change.getBlockage().definite()));
+                    PendingCause.forPendingParent(
+                            label, change.getPendingCause().definite()));
         }
         if (change.storedImage != null) {
             blockDependents(
                     encodeReferences(Kind.REFERENCE_REMOVED, table, change.getStoredImage()),
-                    Blockage.forChild(label, false));
-            blockDependents(encodeUniqueValues(table, change.getStoredImage()), Blockage.forUniqueValue(label));
+                    PendingCause.forChild(label, false));
+            blockDependents(encodeUniqueValues(table, change.getStoredImage()), PendingCause.forUniqueValue(label));
         }
     }
 
-    private void blockDependents(List<byte[]> values, Blockage blockage) throws SQLException {
+    private void blockDependents(List<byte[]> values, PendingCause pendingCause) throws SQLException {
         for (byte[] value : values) {
             pending.forEachDependent(value, dependents -> {
-                dependents.forEach(dependent -> dependent.blockage = blockage);
+                dependents.forEach(dependent -> dependent.pendingCause = pendingCause);
                 markBlocked(dependents);
             });
         }

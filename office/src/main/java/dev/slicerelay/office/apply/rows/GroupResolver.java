@@ -43,7 +43,7 @@ final class GroupResolver {
         void accept(BoundTable table, List<Change> changes) throws SQLException;
     }
 
-    /** {@code indefinitePhase} is the next phase of a change whose blockage is not definite. */
+    /** {@code indefinitePhase} is the next phase of a change whose cause is not definite. */
     GroupResolver(
             Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer, Phase indefinitePhase) {
         this.dialect = dialect;
@@ -144,10 +144,10 @@ final class GroupResolver {
         writer.writeChanges(table, changes);
         List<Change> refused = new ArrayList<>();
         for (Change change : changes) {
-            failedIds.set(change.id, change.blockage != null);
-            if (change.blockage == null) {
+            failedIds.set(change.id, change.pendingCause != null);
+            if (change.pendingCause == null) {
                 writtenIds.set(change.id);
-            } else if (change.blockage.definite()) {
+            } else if (change.pendingCause.definite()) {
                 refused.add(change);
             } else {
                 pending.putChange(change, Phase.ACTIVE);
@@ -165,7 +165,7 @@ final class GroupResolver {
                         change -> failedIds.get(change.id)
                                 && !change.isDelete()
                                 && change.storedImage != null
-                                && change.getBlockage().state() == State.PARKED);
+                                && change.getPendingCause().state() == State.PARKED);
                 conflicting.forEach(change -> displacedIds.set(change.id));
                 TemporaryValues.writeTemporaryValues(writer, table, conflicting);
             });
@@ -183,13 +183,13 @@ final class GroupResolver {
         }
     }
 
-    /** Visits the matching changes of the group, with their earlier blockages cleared. */
+    /** Visits the matching changes of the group, with their earlier causes cleared. */
     private void forEachActive(List<BoundTable> order, Predicate<Change> filter, BatchAction action)
             throws SQLException {
         for (BoundTable table : order) {
             pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
                 List<Change> changes = Change.selectMatching(batch, filter);
-                changes.forEach(change -> change.blockage = null);
+                changes.forEach(change -> change.pendingCause = null);
                 action.accept(table, changes);
             });
         }

@@ -79,26 +79,26 @@ public final class OrphanEvictor {
 
     private void checkBatch(BoundTable table, List<ParentLink> links) throws SQLException {
         checker.checkParentsExist(table, links, batch);
-        for (Change orphan : Change.selectMatching(batch, change -> change.blockage != null)) {
+        for (Change orphan : Change.selectMatching(batch, change -> change.pendingCause != null)) {
             Change delete = new Change(orphan.table, orphan.key, null);
-            writer.readStoredImages(table, List.of(delete), _ -> evictRow(table, delete, orphan.getBlockage()));
+            writer.readStoredImages(table, List.of(delete), _ -> evictRow(table, delete, orphan.getPendingCause()));
         }
         batch.clear();
         batchBytes = 0;
     }
 
-    private void evictRow(BoundTable table, Change delete, Blockage blockage) throws SQLException {
+    private void evictRow(BoundTable table, Change delete, PendingCause pendingCause) throws SQLException {
         if (delete.storedImage == null) {
             return;
         }
         Change orphan = new Change(delete.table, delete.key, delete.storedImage);
-        orphan.blockage = blockage;
+        orphan.pendingCause = pendingCause;
         checker.checkChildren(table, List.of(delete), ReferenceChecker.Timing.BEFORE_GROUP_WRITE);
         writer.writeChanges(table, List.of(delete));
-        if (delete.blockage != null) {
+        if (delete.pendingCause != null) {
             throw new OfficeDatabaseException("row " + pending.formatLabel(orphan) + " "
-                    + orphan.getBlockage().reason() + ", and cannot be removed from the office database: "
-                    + delete.blockage.reason());
+                    + orphan.getPendingCause().reason() + ", and cannot be removed from the office database: "
+                    + delete.pendingCause.reason());
         }
         Change existing = pending.findChange(orphan.table, orphan.key);
         if (existing == null) {

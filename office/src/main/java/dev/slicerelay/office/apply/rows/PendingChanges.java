@@ -141,10 +141,10 @@ public final class PendingChanges implements AutoCloseable {
         } else {
             sql.executeUpdate("DELETE FROM provision WHERE change_id = ?", change.id);
         }
-        Blockage blockage = change.getBlockage();
+        PendingCause pendingCause = change.getPendingCause();
         String label = formatLabel(change);
         filter.addHash(hashLabel(label));
-        filter.addHash(~hashLabel(blockage.blocker()));
+        filter.addHash(~hashLabel(pendingCause.blocker()));
         sql.executeUpdate(
                 PUT_CHANGE,
                 change.id,
@@ -154,10 +154,10 @@ public final class PendingChanges implements AutoCloseable {
                 phase == Phase.SAVED ? hashChange(change) : null,
                 change.image,
                 phase.ordinal(),
-                blockage.state().name(),
-                blockage.reason(),
-                blockage.blocker(),
-                blockage.definite());
+                pendingCause.state().name(),
+                pendingCause.reason(),
+                pendingCause.blocker(),
+                pendingCause.definite());
         tablesWithChanges.set(change.table);
         if (change.isDelete()) {
             return;
@@ -391,7 +391,7 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     private static long hashChange(Change change) {
-        long hash = Hashing.hashBytes(change.getBlockage().toString().getBytes(UTF_8));
+        long hash = Hashing.hashBytes(change.getPendingCause().toString().getBytes(UTF_8));
         return change.image == null ? hash : Hashing.addBytes(hash, change.image, 0, change.image.length);
     }
 }

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Sets the blockage of changes that would leave a row without its parent. It considers only those that need a write. */
+/** Sets the cause of changes that would leave a row without its parent. It considers only those that need a write. */
 final class ReferenceChecker {
     private final RowStatements statements;
     private final BoundSchema schema;
@@ -60,10 +60,10 @@ final class ReferenceChecker {
                         requireNonNull(reference.encodeChild(siblings.getFirst().getImage())));
                 if (parent != null) {
                     // In a cycle, the parent may in turn be waiting for this change.
-                    boolean definite =
-                            parent.getBlockage().definite() && (cycle < 0 || cycle != schema.getCycle(parent.table));
-                    Blockage blockage = Blockage.forPendingParent(pending.formatLabel(parent), definite);
-                    siblings.forEach(change -> change.blockage = blockage);
+                    boolean definite = parent.getPendingCause().definite()
+                            && (cycle < 0 || cycle != schema.getCycle(parent.table));
+                    PendingCause pendingCause = PendingCause.forPendingParent(pending.formatLabel(parent), definite);
+                    siblings.forEach(change -> change.pendingCause = pendingCause);
                 }
             }
         }
@@ -85,10 +85,10 @@ final class ReferenceChecker {
                         link.lookup().matches().stream()
                                 .map(match -> ValueCodec.formatValue(match.valueColumn(), row, match.valueIndex()))
                                 .toList());
-                Blockage blockage = link.reference() == null
-                        ? Blockage.forMissingLocalParent(parent)
-                        : Blockage.forMissingParent(parent);
-                groups.get(index).forEach(change -> change.blockage = blockage);
+                PendingCause pendingCause = link.reference() == null
+                        ? PendingCause.forMissingLocalParent(parent)
+                        : PendingCause.forMissingParent(parent);
+                groups.get(index).forEach(change -> change.pendingCause = pendingCause);
             }
         }
     }
@@ -115,7 +115,7 @@ final class ReferenceChecker {
             statements.findMatches(link.lookup(), rows, (index, result) -> {
                 Change change = releasing.get(index);
                 if (!succeeded.get(index)) {
-                    change.blockage = Blockage.forChild(
+                    change.pendingCause = PendingCause.forChild(
                             link.labelMapper().mapRow(result), link.reference() == null && !isDeferred(link, change));
                 }
             });

@@ -136,17 +136,17 @@ public final class StateTables {
 
     void putExceptions(Schema schema, List<Change> changes) throws SQLException {
         for (Change change : changes) {
-            Blockage blockage = change.getBlockage();
+            PendingCause pendingCause = change.getPendingCause();
             session.bindParameters(
                             PUT_EXCEPTION,
                             change.id,
                             change.table,
                             change.key,
                             change.image,
-                            blockage.state().name(),
-                            escapeText(blockage.reason()),
-                            escapeText(blockage.blocker()),
-                            blockage.definite(),
+                            pendingCause.state().name(),
+                            escapeText(pendingCause.reason()),
+                            escapeText(pendingCause.blocker()),
+                            pendingCause.definite(),
                             escapeText(Labels.formatLabel(schema.getTable(change.table), change.key)),
                             change.storedByteCount > 0)
                     .addBatch();
@@ -220,7 +220,7 @@ public final class StateTables {
         Change change = new Change(result.getInt(2), result.getBytes(3), result.getBytes(4));
         change.id = result.getInt(1);
         change.storedImage = result.getBytes(5);
-        change.blockage = new Blockage(
+        change.pendingCause = new PendingCause(
                 State.valueOf(result.getString(6)),
                 textDecoder.apply(result.getString(7)),
                 textDecoder.apply(result.getString(8)),

@@ -1,0 +1,39 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.ExceptionEntry.State;
+
+/**
+ * Why a change cannot be applied.
+ *
+ * @param blocker the label of the row that causes it, or empty
+ * @param definite true if applying other pending changes together with this one cannot help
+ */
+record PendingCause(State state, String reason, String blocker, boolean definite) {
+    private static final int MAX_REASON_LENGTH = 1000;
+
+    static PendingCause forRefusal(String message, boolean definite) {
+        return new PendingCause(
+                State.PARKED, message.substring(0, Math.min(message.length(), MAX_REASON_LENGTH)), "", definite);
+    }
+
+    static PendingCause forPendingParent(String parent, boolean definite) {
+        return new PendingCause(State.HELD, "references " + parent + ", which is not applied", parent, definite);
+    }
+
+    static PendingCause forMissingParent(String parent) {
+        return new PendingCause(State.HELD, "references " + parent + ", which is missing", parent, false);
+    }
+
+    static PendingCause forMissingLocalParent(String parent) {
+        return forRefusal("FOREIGN KEY constraint failed: " + parent + " does not exist", true);
+    }
+
+    static PendingCause forChild(String child, boolean definite) {
+        return new PendingCause(State.RETAINED, "referenced by " + child, child, definite);
+    }
+
+    static PendingCause forUniqueValue(String owner) {
+        return new PendingCause(
+                State.PARKED, "UNIQUE constraint failed: " + owner + " still has the value", owner, false);
+    }
+}
