@@ -7,6 +7,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -25,19 +26,33 @@ final class CopyLoader {
 
     private CopyLoader() {}
 
-    static int copyRows(CopyManager manager, BoundTable table, RowBatch rows) throws SQLException {
+    static int copyRows(SqlSession session, CopyManager manager, BoundTable table, RowBatch rows) throws SQLException {
         List<Lookup.Match> columns = table.matchColumns(table.getWritableColumns());
         BinaryType[] types = columns.stream()
                 .map(column -> BinaryType.findType(column.valueColumn().kind(), column.castType()))
                 .filter(Objects::nonNull)
                 .toArray(BinaryType[]::new);
-        boolean binary = types.length == columns.size();
+        boolean binary = types.length == columns.size() && hasBoundTypes(session, table, columns);
         ByteBuffer data = binary ? encodeBinary(table, types, rows) : encodeText(table, rows);
         CopyIn copy = manager.copyIn(
                 "COPY " + table.getSqlName() + " (" + SqlText.joinEach(columns, ", ", Lookup.Match::expression)
                         + ") FROM STDIN" + (binary ? " (FORMAT binary)" : ""));
         copy.writeToCopy(ByteStreamWriter.of(data));
         return (int) copy.endCopy();
+    }
+
+    /**
+     * Binary COPY names no types, so a column that was retyped locally would reinterpret the bytes. The query's lock
+     * keeps the types until the COPY ends.
+     */
+    private static boolean hasBoundTypes(SqlSession session, BoundTable table, List<Lookup.Match> columns)
+            throws SQLException {
+        return session.hasRows("SELECT 1 FROM (SELECT) _slicerelay_input LEFT JOIN " + table.getSqlName()
+                + " ON false WHERE "
+                + SqlText.joinEach(
+                        columns,
+                        " AND ",
+                        column -> "pg_typeof(" + column.expression() + ") = '" + column.castType() + "'::regtype"));
     }
 
     private static ByteBuffer encodeBinary(BoundTable table, BinaryType[] types, RowBatch rows) {

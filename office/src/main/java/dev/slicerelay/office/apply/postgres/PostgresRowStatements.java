@@ -74,8 +74,8 @@ final class PostgresRowStatements implements RowStatements {
         loading = true;
         insertedRowCount += rows.size();
         int[] count = new int[1];
-        SQLException error =
-                dialect.runInSavepoint(() -> count[0] = CopyLoader.copyRows(getCopyManager(), table, rows));
+        SQLException error = dialect.runInSavepoint(
+                () -> count[0] = CopyLoader.copyRows(dialect.getSession(), getCopyManager(), table, rows));
         return error == null ? count[0] : 0;
     }
 

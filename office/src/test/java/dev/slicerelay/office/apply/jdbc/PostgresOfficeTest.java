@@ -40,6 +40,20 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void loadsColumnThatWasRetypedLocally() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("stock: id bigint; quantity bigint"));
+        office.deliverChanges("+stock|0|7");
+        office.deliverChanges();
+        office.executeSql("ALTER TABLE stock ALTER quantity TYPE double precision");
+        office.deliverChanges(IntStream.rangeClosed(1, 1000)
+                .mapToObj(id -> "+stock|" + id + "|7")
+                .toList());
+
+        assertThat(office.queryRows("SELECT quantity, count(*) FROM stock GROUP BY 1"))
+                .containsExactly("7|1001");
+    }
+
+    @Test
     void reportsCycleUntilOneKeyIsDeferrable() throws SQLException {
         office.executeSql(
                 "CREATE TABLE store (id bigint PRIMARY KEY, name text, manager_id bigint)",
