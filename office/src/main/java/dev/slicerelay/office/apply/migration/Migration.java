@@ -86,7 +86,7 @@ public final class Migration {
                 requireColumns(mapping);
                 mappings.add(mapping);
             }
-            restoredObjects |= schema.equals(stored)
+            restoredObjects |= hasStoredLayout(schema.getTable(table))
                     && (mapping == null || mapping.columns().stream().anyMatch(column -> column.previous() == null));
         }
         if (stored != null && !stored.equals(schema)) {
@@ -111,6 +111,12 @@ public final class Migration {
                 dialect::getTableName,
                 hasChangedCatalog() ? dialect.readCatalog() : catalog,
                 key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
+    }
+
+    /** Returns whether the stored schema has {@code table} with the same layout, so that a relay need not compare it. */
+    private boolean hasStoredLayout(Table table) {
+        return stored != null
+                && stored.tables().stream().anyMatch(other -> other.id() == table.id() && other.hasSameLayout(table));
     }
 
     public void createPostponedIndexes() throws SQLException {

@@ -34,6 +34,24 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void requestsAuditOfDroppedTableThatARenameRecreates() throws SQLException {
+        office.executeSql("DROP TABLE part");
+        selectSchema("item: id integer; code text unique; title text", PART);
+        office.deliverChanges();
+
+        assertThat(office.getDatabase().getReport().auditRequested()).isTrue();
+    }
+
+    @Test
+    void requestsAuditOfDroppedColumnThatARenameRecreates() throws SQLException {
+        office.executeSql("ALTER TABLE item DROP COLUMN name");
+        selectSchema("item: id integer; number text unique; name text", PART);
+        office.deliverChanges();
+
+        assertThat(office.getDatabase().getReport().auditRequested()).isTrue();
+    }
+
+    @Test
     void addsAndDropsColumns() throws SQLException {
         addLocalColumn();
         office.executeSql("CREATE INDEX by_code ON item (code, name)");
