@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * <p>A large delete is the shorter job, and revokes rows. It does not queue, but suspends holders of permits.
  *
  * <p>Permit {@code i} is a lock on byte {@code i} of a file, and its suspension a lock on byte {@code permitCount + i}, so a
- * crash releases both. The file is modified whenever a wait starts or succeeds. All this affects only speed. Not thread-safe.
+ * crash releases both. The file is modified whenever a wait starts or succeeds, and a success also
+ * replaces its random progress marker. All this affects only speed. Not thread-safe.
  */
 public final class LoadPermit {
     private static final Logger LOG = LoggerFactory.getLogger(LoadPermit.class);
@@ -69,7 +70,7 @@ public final class LoadPermit {
                 Duration.ofSeconds(10));
     }
 
-    /** An office continues without a permit when no wait has started or succeeded for {@code stallTimeout}. */
+    /** An office continues without a permit when no wait has succeeded for {@code stallTimeout}. */
     LoadPermit(Path file, int permitCount, Duration stallTimeout) {
         this.file = file;
         this.permitCount = permitCount;
@@ -138,8 +139,19 @@ public final class LoadPermit {
     }
 
     private void openFile() throws IOException {
-        channel =
-                FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+        channel = FileChannel.open(
+                file,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS);
+        UserPrincipal user = file.getFileSystem()
+                .getUserPrincipalLookupService()
+                .lookupPrincipalByName(System.getProperty("user.name"));
+        if (!Files.getOwner(file, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+            throw new IOException(
+                    "the file belongs to another user, whose locks could delay this office without limit");
+        }
     }
 
     /** Returns false after {@link #stallTimeout}. */
@@ -147,26 +159,34 @@ public final class LoadPermit {
         if (attempt.tryLock()) {
             return true;
         }
-        touchFile();
-        FileTime lastModification = null;
-        long deadlineNanos = 0;
+        // Files.setLastModifiedTime would open and close the file, which releases the locks.
+        requireNonNull(channel).write(ByteBuffer.allocate(1), getMarkerOffset() + Long.BYTES);
+        long lastMarker = readMarker();
+        long deadlineNanos = System.nanoTime() + stallTimeout.toNanos();
         do {
-            FileTime modification = Files.getLastModifiedTime(file);
-            if (!modification.equals(lastModification)) {
-                lastModification = modification;
+            long marker = readMarker();
+            if (marker != lastMarker) {
+                lastMarker = marker;
                 deadlineNanos = System.nanoTime() + stallTimeout.toNanos();
             } else if (System.nanoTime() - deadlineNanos >= 0) {
                 return false;
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_POLL_INTERVAL_NANOS));
         } while (!attempt.tryLock());
-        touchFile();
+        ByteBuffer marker = ByteBuffer.allocate(Long.BYTES)
+                .putLong(0, ThreadLocalRandom.current().nextLong());
+        requireNonNull(channel).write(marker, getMarkerOffset());
         return true;
     }
 
-    /** Files.setLastModifiedTime would open and close the file, which releases the locks. */
-    private void touchFile() throws IOException {
-        requireNonNull(channel).write(ByteBuffer.allocate(1), 2L * permitCount);
+    private long readMarker() throws IOException {
+        ByteBuffer marker = ByteBuffer.allocate(Long.BYTES);
+        requireNonNull(channel).read(marker, getMarkerOffset());
+        return marker.getLong(0);
+    }
+
+    private long getMarkerOffset() {
+        return 2L * permitCount;
     }
 
     private boolean tryAcquirePermit() throws IOException {

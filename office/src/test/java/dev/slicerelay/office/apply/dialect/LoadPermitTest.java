@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +68,39 @@ class LoadPermitTest {
         try (FileChannel channel = FileChannel.open(Path.of(arguments[0]), StandardOpenOption.WRITE)) {
             System.exit(channel.tryLock() == null ? LOCKED_EXIT_STATUS : 0);
         }
+    }
+
+    @Test
+    void laterWaitersDoNotExtendTheTimeout(@TempDir Path directory) {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofSeconds(1));
+        LoadPermit laterWaiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ZERO);
+        holder.admitWrites(LARGE_ROW_COUNT);
+        CompletableFuture<Void> admission = CompletableFuture.runAsync(() -> waiter.admitWrites(LARGE_ROW_COUNT));
+
+        Polling.waitUntil("the first waiter continues", Duration.ofSeconds(20), () -> {
+            laterWaiter.admitWrites(LARGE_ROW_COUNT);
+            laterWaiter.releasePermit();
+            return admission.isDone();
+        });
+        assertThat(admission).isCompleted();
+        holder.releasePermit();
+        waiter.releasePermit();
+    }
+
+    @Test
+    void fileOfAnotherUserDelaysNothing(@TempDir Path directory) throws IOException {
+        Assumptions.assumeTrue(System.getProperty("user.name").equals("root"), "changing a file's owner needs root");
+        Path file = directory.resolve("lock");
+        LoadPermit holder = new LoadPermit(file, 1, Duration.ofHours(1));
+        LoadPermit waiter = new LoadPermit(file, 1, Duration.ofHours(1));
+        holder.admitWrites(LARGE_ROW_COUNT);
+        Files.setAttribute(file, "unix:uid", 65534);
+
+        assertThat(CompletableFuture.runAsync(() -> waiter.admitWrites(LARGE_ROW_COUNT)))
+                .succeedsWithin(Duration.ofMinutes(1));
+        holder.releasePermit();
+        waiter.releasePermit();
     }
 
     @Test
