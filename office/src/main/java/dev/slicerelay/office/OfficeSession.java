@@ -30,39 +30,18 @@ public final class OfficeSession implements AutoCloseable {
     private static final long REPORT_INTERVAL_MILLIS = 1_000;
     private static final long RETRY_INTERVAL_MILLIS = 5_000;
     private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
-    /** While deliveries fail, the delay before the next is the duration of the outage divided by this. */
-    private static final int OUTAGE_BACKOFF_DIVISOR = 4;
-    /** Half of the 60 s within which an office is exact after a fault has ended. */
-    private static final long MAX_OUTAGE_BACKOFF_MILLIS = 30_000;
 
     private final OfficeDatabase database;
-    private final Spool spool;
     private final DeliveryReceiver receiver;
+    private final InspectionManager inspections;
+    private final FailureBackoff backoff = new FailureBackoff();
     private final Environment environment;
     private final Listener listener;
 
     private @Nullable RelayLink link;
     private @Nullable Welcomed welcomed;
-    private @Nullable Inspector inspector;
     private long lastMessageMillis;
     private boolean retrying;
-    /** The number of messages that have failed since the last commit. */
-    private int failureCount;
-
-    private long firstFailureMillis;
-    private long earliestReconnectMillis = Long.MIN_VALUE;
-
-    /** True from the start of an inspection until the first commit after its end, which contains any repair. */
-    private boolean mayAwaitRepair;
-
-    private boolean auditInterrupted;
-
-    /** True from an inspection under a new schema, which omits the exceptions, until the commit. A retry would outdate it. */
-    private boolean inspectedForMigration;
-
-    /** The last inspection since the last commit, or 0. Hello names it, so that its reconciliation can continue. */
-    private long lastInspectionId;
-
     private long nextReportMillis;
     private long nextRetryMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
@@ -100,8 +79,8 @@ public final class OfficeSession implements AutoCloseable {
 
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
-        this.spool = spool;
         receiver = new DeliveryReceiver(database, spool, environment);
+        inspections = new InspectionManager(database, spool, environment.inspectionExecutor(), this::recordError);
         this.environment = environment;
         this.listener = listener;
         nextRetryMillis = environment.monotonicMillis().getAsLong() + RETRY_INTERVAL_MILLIS;
@@ -117,7 +96,7 @@ public final class OfficeSession implements AutoCloseable {
                 secret,
                 report,
                 schema == null ? 0 : SchemaCodec.hashSchema(schema),
-                receiver.findTransferId().orElse(lastInspectionId),
+                receiver.findTransferId().orElse(inspections.getLastInspectionId()),
                 receiver.getSpooledChunkCount()));
     }
 
@@ -130,10 +109,9 @@ public final class OfficeSession implements AutoCloseable {
             dispatchMessage(message);
             lastMessageMillis = getNowMillis();
         } catch (RuntimeException e) {
-            // After a database failure a large transfer need not cross the link again. The spool may itself be the
-            // cause,
-            // by its size or its outdated rows, so the 2nd, 4th, 8th, ... consecutive failure discards it.
-            recordFailure();
+            // After a database failure a large transfer need not cross the link again. The spool's size or outdated
+            // rows may be the cause, so the 2nd, 4th, 8th, ... consecutive failure discards it.
+            int failureCount = backoff.recordFailure(getNowMillis());
             if (!(e instanceof OfficeDatabaseException) || (failureCount > 1 && Integer.bitCount(failureCount) == 1)) {
                 receiver.discardTransfer();
             }
@@ -146,8 +124,7 @@ public final class OfficeSession implements AutoCloseable {
     public void onDisconnected() {
         link = null;
         welcomed = null;
-        auditInterrupted |= mayAwaitRepair;
-        endInspection();
+        inspections.onDisconnected();
         receiver.suspendTransfer();
     }
 
@@ -174,20 +151,17 @@ public final class OfficeSession implements AutoCloseable {
 
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
-        return welcomed != null && !receiver.isReceiving() && inspector == null && !hasResumableWork();
+        return welcomed != null && !receiver.isReceiving() && !inspections.isInspecting() && !hasResumableWork();
     }
 
-    /**
-     * Returns whether a change of relay would lose the progress of a transfer or a reconciliation. An inspection during
-     * which a delivery has committed is an audit, which no later connection continues.
-     */
+    /** Returns whether a change of relay would lose the progress of a transfer or a reconciliation. */
     public boolean hasResumableWork() {
-        return (inspector != null && lastInspectionId != 0) || receiver.hasResumableTransfer();
+        return inspections.isResumable() || receiver.hasResumableTransfer();
     }
 
     /** Returns the monotonic time before which a new connection would probably repeat a failed delivery. */
     long getEarliestReconnectMillis() {
-        return earliestReconnectMillis;
+        return backoff.getEarliestReconnectMillis();
     }
 
     /** Releases the spool and the inspection, but not the database. */
@@ -219,8 +193,8 @@ public final class OfficeSession implements AutoCloseable {
             }
             case Message.InventoryRequest request -> submitQuery(request);
             case Message.EndInspection end -> {
-                if (inspector != null && inspector.getInspectionId() == end.inspectionId()) {
-                    endInspection();
+                if (inspections.isOpen(end.inspectionId())) {
+                    inspections.closeInspection();
                 }
             }
             default ->
@@ -250,10 +224,8 @@ public final class OfficeSession implements AutoCloseable {
     private void commitDelivery(Position to) {
         AppliedDelivery delivery = receiver.commitDelivery(to);
         error = "";
-        failureCount = 0;
-        mayAwaitRepair = inspector != null;
-        inspectedForMigration = false;
-        lastInspectionId = 0;
+        backoff.recordCommit();
+        inspections.onCommit();
         listener.onApplied(delivery);
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
@@ -261,37 +233,16 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     private void submitQuery(Message.InventoryRequest request) {
-        if (inspector == null || inspector.getInspectionId() != request.inspectionId()) {
-            endInspection();
+        if (!inspections.isOpen(request.inspectionId())) {
+            inspections.closeInspection();
             receiver.cancelStreaming();
             if (!receiver.isReceiving()) {
                 receiver.discardTransfer();
             }
-            lastInspectionId = request.inspectionId();
-            mayAwaitRepair = true;
-            // A comparison that continues from an earlier connection misses the edits made since it began.
-            boolean isContinued = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);
             Welcomed connection = requireWelcomed();
-            boolean isPartial = request.query().scopes().size()
-                    < connection.schema().tables().size();
-            auditInterrupted = isContinued || (auditInterrupted && isPartial);
-            inspectedForMigration = !connection.schema().equals(database.getSchema());
-            inspector = new Inspector(
-                    request.inspectionId(),
-                    connection.schema(),
-                    database,
-                    spool.createSpillBuffer(),
-                    environment.inspectionExecutor(),
-                    connection.link());
+            inspections.openInspection(request, connection.schema(), connection.link());
         }
-        inspector.submitQuery(request.query(), this::recordError);
-    }
-
-    private void endInspection() {
-        if (inspector != null) {
-            inspector.close();
-            inspector = null;
-        }
+        inspections.submitQuery(request.query());
     }
 
     /** Runs one bounded step of a pass over the exceptions, so that deliveries continue between the steps. */
@@ -302,7 +253,8 @@ public final class OfficeSession implements AutoCloseable {
         }
         // A step that throws ends the pass.
         retrying = false;
-        retrying = !inspectedForMigration && database.retryExceptions();
+        // A retry would outdate an inspection that omitted the exceptions.
+        retrying = !inspections.isInspectedForMigration() && database.retryExceptions();
         sendStatusIfChanged();
     }
 
@@ -331,17 +283,8 @@ public final class OfficeSession implements AutoCloseable {
                 stored.parkedCount(),
                 stored.heldCount(),
                 stored.retainedCount(),
-                stored.auditRequested() || auditInterrupted,
+                stored.auditRequested() || inspections.isAuditInterrupted(),
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
-    }
-
-    private void recordFailure() {
-        long nowMillis = getNowMillis();
-        if (failureCount++ == 0) {
-            firstFailureMillis = nowMillis;
-        }
-        earliestReconnectMillis = nowMillis
-                + Math.min(MAX_OUTAGE_BACKOFF_MILLIS, (nowMillis - firstFailureMillis) / OUTAGE_BACKOFF_DIVISOR);
     }
 
     private void recordError(Throwable failure) {
