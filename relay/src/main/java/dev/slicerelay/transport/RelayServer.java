@@ -26,7 +26,8 @@ import java.util.concurrent.TimeUnit;
 /** The relay's TLS listener, for offices, probes and commands. Thread-safe. */
 public final class RelayServer implements AutoCloseable {
     private static final int MAX_PENDING_CONNECTIONS = 8_192;
-    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(10);
+    /** A handshake takes more than 10 s when hundreds of offices start on one machine. */
+    private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(30);
 
     /** A stalled office holds the high watermark plus one message. */
     private static final WriteBufferWaterMark WATERMARKS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
