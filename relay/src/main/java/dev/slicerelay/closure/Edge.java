@@ -12,6 +12,7 @@ import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Edge {
     private static final int SCANNED_ROW_COUNT = 4096;
+
+    /** A reference to a key that has no value id yet. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record UnresolvedLink(int child, byte[] key) {}
+
+    /** A changed reference that the parent's table does not reflect yet. */
+    private record Move(int child, int oldValue, int newValue) {}
 
     final KeyDomain domain;
     ForeignKey foreignKey;
@@ -40,6 +48,8 @@ final class Edge {
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
     private final IntArrayList queuedChildren = new IntArrayList();
     private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
+    private final List<UnresolvedLink> unresolvedLinks = new ArrayList<>();
+    private final List<Move> moves = new ArrayList<>();
 
     Edge(Schema schema, ForeignKey foreignKey, KeyDomain domain, PagedMemory memory) {
         this.schema = schema;
@@ -108,7 +118,7 @@ final class Edge {
         queuedKeys.add(columns == null ? null : encoder.encodeChild(columns));
     }
 
-    /** Applies the queued links, of which there may be at most {@link Prefetcher#GROUP_SIZE}. */
+    /** Applies the queued links, at most {@link Prefetcher#GROUP_SIZE}, to the child's table. It only reads the parent's. */
     void applyUpdates(Prefetcher prefetcher) {
         if (queuedKeys.isEmpty()) {
             return;
@@ -117,14 +127,40 @@ final class Edge {
         if (!childFlows.isEmpty()) {
             children.followFirstChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }
-        parentFlows.forEach(flow -> flow.prefetchMultisets(prefetcher.startAt(valueIds, 0, valueIds.length)));
         for (int index = 0; index < valueIds.length; index++) {
             byte[] key = queuedKeys.get(index);
-            boolean isNewValue = key != null && valueIds[index] == NOT_FOUND;
-            moveChild(queuedChildren.getInt(index), isNewValue ? domain.index().findOrAddId(key) : valueIds[index]);
+            if (key != null && valueIds[index] == NOT_FOUND) {
+                unresolvedLinks.add(new UnresolvedLink(queuedChildren.getInt(index), key));
+            } else {
+                moveChild(queuedChildren.getInt(index), valueIds[index]);
+            }
         }
         queuedChildren.clear();
         queuedKeys.clear();
+    }
+
+    /** Completes {@link #applyUpdates} in the parent's table. */
+    void updateParents(Prefetcher prefetcher) {
+        unresolvedLinks.forEach(link -> moveChild(link.child(), domain.index().findOrAddId(link.key())));
+        unresolvedLinks.clear();
+        for (int start = 0; start < moves.size(); start += Prefetcher.GROUP_SIZE) {
+            List<Move> group = moves.subList(start, Math.min(moves.size(), start + Prefetcher.GROUP_SIZE));
+            int[] valueIds = new int[group.size()];
+            Arrays.setAll(
+                    valueIds,
+                    index -> Math.max(
+                            group.get(index).oldValue(), group.get(index).newValue()));
+            for (Flow.ToParent flow : parentFlows) {
+                flow.prefetchMultisets(prefetcher.startAt(valueIds, 0, valueIds.length));
+                group.forEach(move -> flow.moveChild(move.child(), move.oldValue(), move.newValue()));
+            }
+            for (Move move : group) {
+                if (move.oldValue() != NOT_FOUND) {
+                    domain.releaseValue(move.oldValue());
+                }
+            }
+        }
+        moves.clear();
     }
 
     private void moveChild(int child, int newValue) {
@@ -142,12 +178,7 @@ final class Edge {
         for (Flow.ToChildren flow : childFlows) {
             flow.target().invalidateRow(child, true);
         }
-        for (Flow.ToParent flow : parentFlows) {
-            flow.moveChild(child, oldValue, newValue);
-        }
-        if (oldValue != NOT_FOUND) {
-            domain.releaseValue(oldValue);
-        }
+        moves.add(new Move(child, oldValue, newValue));
     }
 
     /** Returns the id of the referenced value, which is created if necessary, or {@link Slices#NOT_FOUND}. */

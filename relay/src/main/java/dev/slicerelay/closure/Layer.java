@@ -139,9 +139,14 @@ final class Layer implements AutoCloseable {
         }
     }
 
+    /** Continues a chain of rows to their set ids. */
+    Prefetcher followSets(Prefetcher rows) {
+        return rows.followValues(setsByRow);
+    }
+
     /** Ends a chain of rows at their sets. */
     void prefetchSets(Prefetcher rows) {
-        sets.prefetchSets(rows.followValues(setsByRow));
+        sets.prefetchSets(followSets(rows));
     }
 
     private void evaluateCyclicRow(int row, boolean usesInternalInputs) {

@@ -42,6 +42,7 @@ public final class Mirror implements Slices, AutoCloseable {
     private final OfficeDirectory offices;
     private final List<TableGraph> tables = new ArrayList<>();
     private final List<Stage> stages;
+    private final BatchWriter writer;
     private final GraphBindings bindings;
     private final ChangeSet emptyChangeSet;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
@@ -60,6 +61,7 @@ public final class Mirror implements Slices, AutoCloseable {
         GraphBuilder builder = new GraphBuilder(definition, storage, offices, tables);
         stages = builder.buildStages();
         bindings = builder.getBindings();
+        writer = new BatchWriter(tables, storage.getWorkers());
         emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
@@ -112,18 +114,18 @@ public final class Mirror implements Slices, AutoCloseable {
 
     public void upsertRow(int table, byte[] image) {
         startWrite("upsertRow");
-        runWrite(() -> tables.get(table).upsertRow(image));
+        runWrite(() -> writer.upsertRow(table, image));
     }
 
     public void deleteRow(int table, byte[] key) {
         startWrite("deleteRow");
-        runWrite(() -> tables.get(table).deleteRow(key));
+        runWrite(() -> writer.deleteRow(table, key));
     }
 
     /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
     public void replaceTable(int table) {
         startWrite("replaceTable");
-        runWrite(() -> tables.get(table).deleteAllRows());
+        runWrite(() -> writer.deleteAllRows(table));
     }
 
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */
@@ -151,9 +153,9 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     private ChangeSet finishBatch(Position position) {
-        tables.forEach(TableGraph::applyDeletes);
+        writer.finishWrites();
         toggleOffices();
-        tables.forEach(TableGraph::linkWrittenRows);
+        writer.linkWrittenRows();
         if (!offices.getResolvedMarkers().isEmpty()) {
             tables.forEach(TableGraph::resolveNewOffices);
         }

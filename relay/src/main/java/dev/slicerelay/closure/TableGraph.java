@@ -53,7 +53,7 @@ final class TableGraph {
 
     private final RowSet deletedRows = new RowSet();
 
-    /** The writes that are not applied yet, in order. The image of a delete is null. */
+    /** The writes that are not applied yet, in order. The key of an upsert and the image of a delete are null. */
     private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
 
     private final List<byte @Nullable []> queuedImages = new ArrayList<>();
@@ -126,7 +126,7 @@ final class TableGraph {
             masks.add(mask);
         }
         for (int row = 0; row < getRowLimit(); row++) {
-            Row columns = index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+            Row columns = readColumns(row);
             // The stored values of a constant mask are not maintained.
             if ((mask.updateRow(row, columns) || wasConstant) && columns != null) {
                 selectedLayer.invalidateRow(row, true);
@@ -151,32 +151,37 @@ final class TableGraph {
                 images);
     }
 
-    void upsertRow(byte[] image) {
-        queueWrite(RowWriter.encodeKey(table, reader.wrap(image)), image);
-    }
-
-    void deleteRow(byte[] key) {
-        queueWrite(key, null);
-    }
-
-    private void queueWrite(byte[] key, byte @Nullable [] image) {
-        queuedKeys.add(key);
+    void queueWrite(byte @Nullable [] deletedKey, byte @Nullable [] image) {
+        queuedKeys.add(deletedKey);
         queuedImages.add(image);
-        if (queuedKeys.size() == Prefetcher.GROUP_SIZE) {
-            applyQueuedWrites();
-        }
     }
 
-    private void applyQueuedWrites() {
-        if (queuedKeys.isEmpty()) {
-            return;
+    int getQueuedWriteCount() {
+        return queuedKeys.size();
+    }
+
+    void applyQueuedWrites(Prefetcher prefetcher) {
+        for (int start = 0; start < queuedKeys.size(); start += Prefetcher.GROUP_SIZE) {
+            int end = Math.min(queuedKeys.size(), start + Prefetcher.GROUP_SIZE);
+            applyWrites(queuedKeys.subList(start, end), queuedImages.subList(start, end), prefetcher);
         }
-        int[] rows = index.findIds(queuedKeys, storage.getPrefetcher());
+        queuedKeys.clear();
+        queuedImages.clear();
+    }
+
+    private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> images, Prefetcher prefetcher) {
+        for (int write = 0; write < keys.size(); write++) {
+            byte[] image = images.get(write);
+            if (image != null) {
+                keys.set(write, RowWriter.encodeKey(table, reader.wrap(image)));
+            }
+        }
+        int[] rows = index.findIds(keys, prefetcher);
         index.prefetchImages(rows);
-        sliceLayer.prefetchSets(storage.getPrefetcher().startAt(rows, 0, rows.length));
+        sliceLayer.followSets(prefetcher.startAt(rows, 0, rows.length));
         for (int write = 0; write < rows.length; write++) {
-            byte[] key = requireNonNull(queuedKeys.get(write));
-            byte[] image = queuedImages.get(write);
+            byte[] key = requireNonNull(keys.get(write));
+            byte[] image = images.get(write);
             // An earlier write of the group may have added the key.
             int row = rows[write] == KeyIndex.NOT_FOUND ? index.findId(key) : rows[write];
             if (image != null) {
@@ -185,8 +190,6 @@ final class TableGraph {
                 deletedRows.add(row);
             }
         }
-        queuedKeys.clear();
-        queuedImages.clear();
     }
 
     private void writeImage(int row, byte[] image) {
@@ -200,7 +203,6 @@ final class TableGraph {
     }
 
     void deleteAllRows() {
-        applyQueuedWrites();
         for (int row = 0; row < getRowLimit(); row++) {
             deletedRows.add(row);
         }
@@ -208,7 +210,6 @@ final class TableGraph {
 
     /** Deletes the rows for which a delete was the batch's last write. */
     void applyDeletes() {
-        applyQueuedWrites();
         deletedRows.drain(row -> {
             if (index.getAddress(row) != ABSENT) {
                 changes.recordRow(row, index.getAddress(row), sliceLayer.getSet(row));
@@ -217,12 +218,36 @@ final class TableGraph {
         });
     }
 
-    /** Updates the edges, domains and masks of the written rows, and invalidates the sets that depend on them. */
-    void linkWrittenRows() {
-        for (int entry = 0; entry < changes.size(); entry++) {
+    /** Gives {@code entryCount} written rows their values of the referenced unique keys. */
+    void updateDomains(int firstEntry, int entryCount) {
+        for (int entry = firstEntry; !domains.isEmpty() && entry < firstEntry + entryCount; entry++) {
+            int row = changes.getRow(entry);
+            Row columns = readColumns(row);
+            domains.forEach(domain -> updateDomain(domain, row, columns));
+        }
+    }
+
+    private void updateDomain(KeyDomain.Secondary domain, int row, @Nullable Row columns) {
+        int oldValue = domain.getValue(row);
+        if (domain.updateRow(row, columns)) {
+            invalidateRow(row);
+            for (Edge edge : domain.edges()) {
+                edge.handleOwnerChange(oldValue);
+                edge.handleOwnerChange(domain.getValue(row));
+            }
+        }
+    }
+
+    private @Nullable Row readColumns(int row) {
+        return index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+    }
+
+    /** Updates the edges and masks of {@code entryCount} written rows. {@link Edge#updateParents} must follow. */
+    void linkRows(int firstEntry, int entryCount, Prefetcher prefetcher) {
+        for (int entry = firstEntry; entry < firstEntry + entryCount; entry++) {
             int row = changes.getRow(entry);
             long oldAddress = changes.getOldAddress(entry);
-            Row columns = index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+            Row columns = readColumns(row);
             boolean isUpdate = columns != null && oldAddress != ABSENT;
             if (isUpdate) {
                 oldReader.wrap(storage.getImages().readImage(oldAddress));
@@ -234,23 +259,14 @@ final class TableGraph {
             } else {
                 linkRow(row, columns, isUpdate);
             }
-            if ((entry + 1) % Prefetcher.GROUP_SIZE == 0 || entry + 1 == changes.size()) {
-                edges.forEach(edge -> edge.applyUpdates(storage.getPrefetcher()));
+            if ((entry + 1) % Prefetcher.GROUP_SIZE == 0 || entry + 1 == firstEntry + entryCount) {
+                edges.forEach(edge -> edge.applyUpdates(prefetcher));
             }
         }
     }
 
     private void linkRow(int row, @Nullable Row columns, boolean isUpdate) {
-        for (KeyDomain.Secondary domain : domains) {
-            int oldValue = domain.getValue(row);
-            if (domain.updateRow(row, columns)) {
-                invalidateRow(row);
-                for (Edge edge : domain.edges()) {
-                    edge.handleOwnerChange(oldValue);
-                    edge.handleOwnerChange(domain.getValue(row));
-                }
-            }
-        }
+
         for (Edge edge : edges) {
             if (!isUpdate || hasChangedColumn(edge.foreignKey.childColumns())) {
                 edge.updateRow(row, columns);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The append-only log of row images. An address is a segment number in the high half and an offset in the low half, and
- * is never reused. Reads are lock-free, {@link #loadRecords} is thread-safe, and the other methods belong to the writer thread.
+ * is never reused. Reads are lock-free, appends and {@link #setLive} are thread-safe,
+ * and the other methods belong to the writer thread.
  */
 final class ImageLog implements RowImages, AutoCloseable {
     private static final int MIN_SEGMENT_BYTES = 64 << 10;
@@ -185,8 +186,10 @@ final class ImageLog implements RowImages, AutoCloseable {
     void setLive(long address, boolean isLive) {
         LogSegment segment = getSegment(address);
         int growth = (isLive ? 1 : -1) * segment.getFrameBytes((int) address);
-        segment.liveBytes += growth;
-        discardedBytes -= growth;
+        synchronized (this) {
+            segment.liveBytes += growth;
+            discardedBytes -= growth;
+        }
     }
 
     /** Returns the size of the records to which an index points. It is approximate during a load. */

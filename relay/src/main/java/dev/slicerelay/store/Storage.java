@@ -206,11 +206,6 @@ public final class Storage implements AutoCloseable {
         return workers;
     }
 
-    /** Returns the writer thread's prefetcher. */
-    public Prefetcher getPrefetcher() {
-        return workers.getWriter().prefetcher();
-    }
-
     /** Returns the writer thread's accumulator. */
     public SetUnion getUnion() {
         return workers.getWriter().union();

@@ -1,6 +1,7 @@
 package dev.slicerelay.store;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Divides a step of a batch among threads, each with its own {@link Worker}. Only the writer thread calls it. */
@@ -50,6 +51,14 @@ public final class WorkerPool {
                 bounds[bounds.length - 1],
                 bounds.length - 1,
                 (threadIndex, task) -> consumer.accept(workers.get(threadIndex), bounds[task], bounds[task + 1]));
+    }
+
+    /** Processes {@code tasks}, which have {@code itemCount} items in all. */
+    public <T> void processTasks(List<T> tasks, int itemCount, BiConsumer<T, Worker> consumer) {
+        runTasks(
+                itemCount,
+                tasks.size(),
+                (threadIndex, task) -> consumer.accept(tasks.get(task), workers.get(threadIndex)));
     }
 
     private void runTasks(int itemCount, int taskCount, ParallelTasks.TaskRunner runner) {

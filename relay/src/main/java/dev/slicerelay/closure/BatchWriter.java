@@ -1,0 +1,92 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.WorkerPool;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Queues the writes of a batch, stores their images and links their rows. Each table is one parallel task, which changes only
+ * that table's state; what a link changes in the parent's table is left to the writer thread.
+ */
+final class BatchWriter {
+    private static final int MAX_QUEUED_WRITE_COUNT = 8192;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int LINKED_ROWS_PER_TASK = 4096;
+
+    private final List<TableGraph> tables;
+    private final WorkerPool workers;
+    private int queuedWriteCount;
+    private long queuedBytes;
+
+    BatchWriter(List<TableGraph> tables, WorkerPool workers) {
+        this.tables = tables;
+        this.workers = workers;
+    }
+
+    void upsertRow(int table, byte[] image) {
+        tables.get(table).queueWrite(null, image);
+        countWrite(image.length);
+    }
+
+    void deleteRow(int table, byte[] key) {
+        tables.get(table).queueWrite(key, null);
+        countWrite(key.length);
+    }
+
+    void deleteAllRows(int table) {
+        applyQueuedWrites();
+        tables.get(table).deleteAllRows();
+    }
+
+    /** Applies all writes, after which each row has its final image. */
+    void finishWrites() {
+        applyQueuedWrites();
+        tables.forEach(TableGraph::applyDeletes);
+    }
+
+    /** Updates the edges, domains and masks of the written rows, and invalidates the sets that depend on them. */
+    void linkWrittenRows() {
+        int maxEntryCount =
+                tables.stream().mapToInt(table -> table.changes.size()).max().orElse(0);
+        for (int round = 0; round < Math.ceilDiv(maxEntryCount, LINKED_ROWS_PER_TASK); round++) {
+            int firstEntry = round * LINKED_ROWS_PER_TASK;
+            ToIntFunction<TableGraph> entryCounts =
+                    table -> Math.clamp((long) table.changes.size() - firstEntry, 0, LINKED_ROWS_PER_TASK);
+            tables.forEach(table -> table.updateDomains(firstEntry, entryCounts.applyAsInt(table)));
+            processTables(
+                    entryCounts,
+                    (table, prefetcher) -> table.linkRows(firstEntry, entryCounts.applyAsInt(table), prefetcher));
+            for (TableGraph table : tables) {
+                table.edges.forEach(
+                        edge -> edge.updateParents(workers.getWriter().prefetcher()));
+            }
+        }
+    }
+
+    private void countWrite(int byteCount) {
+        queuedBytes += byteCount;
+        if (++queuedWriteCount == MAX_QUEUED_WRITE_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
+            applyQueuedWrites();
+        }
+    }
+
+    private void applyQueuedWrites() {
+        processTables(TableGraph::getQueuedWriteCount, TableGraph::applyQueuedWrites);
+        queuedWriteCount = 0;
+        queuedBytes = 0;
+    }
+
+    private void processTables(ToIntFunction<TableGraph> rowCounts, BiConsumer<TableGraph, Prefetcher> action) {
+        List<TableGraph> largestFirst = tables.stream()
+                .filter(table -> rowCounts.applyAsInt(table) > 0)
+                .sorted(Comparator.comparingInt(rowCounts).reversed())
+                .toList();
+        workers.processTasks(
+                largestFirst,
+                largestFirst.stream().mapToInt(rowCounts).sum(),
+                (table, worker) -> action.accept(table, worker.prefetcher()));
+    }
+}
