@@ -37,7 +37,7 @@ public final class BulkLoad {
     private static final int TYPICAL_TABLE_COUNT = 40;
 
     /** Staging a row costs as much as rebuilding the indexes of this many. */
-    private static final int TABLE_ROWS_PER_STAGED_ROW = 0;
+    private static final int TABLE_ROWS_PER_STAGED_ROW = 3;
 
     private final Dialect dialect;
     private final BoundSchema schema;

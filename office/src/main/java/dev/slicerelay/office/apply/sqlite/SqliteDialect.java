@@ -36,7 +36,7 @@ final class SqliteDialect implements Dialect {
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
     private static final int MERGED_ROWS_PER_LOOKUP = 8;
-    private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 0;
+    private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
 
     private final SqlSession session;
     private final SqliteRowStatements rowStatements;
