@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.model.Table;
+
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class NetChange implements Closeable {
     private static final int PARTITION_BITS = 8;
     private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-    private static final int MAX_DEPTH = 2;
+    private static final int MAX_DEPTH = 3;
+    private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
     private final Schema schema;
@@ -123,9 +126,16 @@ final class NetChange implements Closeable {
     }
 
     private void spillEntry(int table, byte[] image, int count) throws IOException {
-        int bucket = InventoryScanner.computeBucket(
-                schema.getTable(table), wrapImage(table, image), (depth + 1) * PARTITION_BITS);
-        partitions.get(bucket % PARTITION_COUNT).appendEntry(table, image, count);
+        partitions.get(computePartition(schema.getTable(table), wrapImage(table, image))).appendEntry(table, image, count);
+    }
+
+    /** The first level keeps neighboring numeric keys together, so that they are also neighbors in the store and in deliveries. */
+    private int computePartition(Table table, Row row) {
+        int column = table.keyColumns().getFirst();
+        if (depth == 0 && table.keyColumns().size() == 1 && row.isLong(column)) {
+            return Math.floorMod(Hashing.addLong(0, row.getLong(column) >> KEY_RANGE_BITS), PARTITION_COUNT);
+        }
+        return InventoryScanner.computeBucket(table, row, (depth + 1) * PARTITION_BITS) % PARTITION_COUNT;
     }
 
     private TableBytes extractKey(TableBytes row) {
