@@ -1,12 +1,11 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.Table;
-
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryScanner;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
@@ -126,7 +125,9 @@ final class NetChange implements Closeable {
     }
 
     private void spillEntry(int table, byte[] image, int count) throws IOException {
-        partitions.get(computePartition(schema.getTable(table), wrapImage(table, image))).appendEntry(table, image, count);
+        partitions
+                .get(computePartition(schema.getTable(table), wrapImage(table, image)))
+                .appendEntry(table, image, count);
     }
 
     /** The first level keeps neighboring numeric keys together, so that they are also neighbors in the store and in deliveries. */

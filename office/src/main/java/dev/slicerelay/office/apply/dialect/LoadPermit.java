@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A large delete is the shorter job, and revokes rows. It does not queue, but suspends holders of permits.
  *
  * <p>Permit {@code i} is a lock on byte {@code i} of a file, and its suspension a lock on byte {@code permitCount + i}, so a
- * crash releases both. The file is modified whenever a wait starts or succeeds, and a success also
+ * crash releases both. Waiters keep modifying the file, and one that succeeds
  * replaces its random progress marker. All this affects only speed. Not thread-safe.
  */
 public final class LoadPermit {
@@ -39,8 +39,8 @@ public final class LoadPermit {
     private static final int MIN_ROW_COUNT = 10_000;
     private static final int MIN_PARALLEL_ROW_COUNT = 1_000_000;
     private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** About the time for which a permit is held. */
-    private static final long CONTENTION_MILLIS = 4_000;
+    /** About the time from the end of the last wait to the commit of that office. */
+    private static final long CONTENTION_MILLIS = 6_000;
 
     /** Queued offices still receive and decrypt their chunks, which takes about half of the cores at first. */
     private static final int SUSPENSIONS_PER_DELETE = 2;
@@ -159,11 +159,12 @@ public final class LoadPermit {
         if (attempt.tryLock()) {
             return true;
         }
-        // Files.setLastModifiedTime would open and close the file, which releases the locks.
-        requireNonNull(channel).write(ByteBuffer.allocate(1), getMarkerOffset() + Long.BYTES);
+
         long lastMarker = readMarker();
         long deadlineNanos = System.nanoTime() + stallTimeout.toNanos();
         do {
+            // Files.setLastModifiedTime would open and close the file, which releases the locks.
+            requireNonNull(channel).write(ByteBuffer.allocate(1), getMarkerOffset() + Long.BYTES);
             long marker = readMarker();
             if (marker != lastMarker) {
                 lastMarker = marker;
