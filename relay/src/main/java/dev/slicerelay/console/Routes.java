@@ -96,9 +96,7 @@ final class Routes {
     }
 
     private OfficeLedger readLedger(String officeId) throws SQLException {
-        Position position = monitor.findFleet()
-                .orElseThrow(() -> new IllegalStateException("the relay cannot read the source"))
-                .getPosition(officeId);
+        Position position = FleetStatus.read(source).getPosition(officeId);
         return OfficeLedger.read(source, officeId, position, operations.countLedgerRows(officeId, position));
     }
 
