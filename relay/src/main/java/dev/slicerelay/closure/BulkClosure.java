@@ -86,7 +86,6 @@ final class BulkClosure {
         var evaluators = table.masks.stream().map(RuleMask::createEvaluator).toList();
         List<List<byte @Nullable []>> keysByEdge = new ArrayList<>();
         encoders.forEach(_ -> keysByEdge.add(new ArrayList<>()));
-        Prefetcher prefetcher = new Prefetcher();
         for (int offset = 0; offset < rowCount; offset += Prefetcher.GROUP_SIZE) {
             int firstRow = fromRow + offset;
             for (int row = firstRow; row < fromRow + Math.min(rowCount, offset + Prefetcher.GROUP_SIZE); row++) {
@@ -99,14 +98,14 @@ final class BulkClosure {
                 }
             }
             for (int index = 0; index < encoders.size(); index++) {
-                setValues(table.edges.get(index), firstRow, keysByEdge.get(index), prefetcher);
+                setValues(table.edges.get(index), firstRow, keysByEdge.get(index));
                 keysByEdge.get(index).clear();
             }
         }
     }
 
-    private void setValues(Edge edge, int firstRow, List<byte @Nullable []> keys, Prefetcher prefetcher) {
-        int[] values = edge.domain.index().findIds(keys, prefetcher);
+    private void setValues(Edge edge, int firstRow, List<byte @Nullable []> keys) {
+        int[] values = edge.domain.index().findIds(keys);
         for (int index = 0; index < values.length; index++) {
             if (values[index] != NOT_FOUND) {
                 edge.setValue(firstRow + index, values[index]);

@@ -123,7 +123,7 @@ final class Edge {
         if (queuedKeys.isEmpty()) {
             return;
         }
-        int[] valueIds = domain.index().findIds(queuedKeys, prefetcher);
+        int[] valueIds = domain.index().findIds(queuedKeys);
         if (!childFlows.isEmpty()) {
             children.followFirstChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }

@@ -176,7 +176,7 @@ final class TableGraph {
                 keys.set(write, RowWriter.encodeKey(table, reader.wrap(image)));
             }
         }
-        int[] rows = index.findIds(keys, prefetcher);
+        int[] rows = index.findIds(keys);
         index.prefetchImages(rows);
         sliceLayer.followSets(prefetcher.startAt(rows, 0, rows.length));
         for (int write = 0; write < rows.length; write++) {

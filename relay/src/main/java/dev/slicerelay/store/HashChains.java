@@ -31,15 +31,34 @@ final class HashChains {
         return findInChain(buckets.getInt(getBucket(hash)) - 1, hash);
     }
 
-    /** Loads the first nodes of the chains of {@code count} hashes, which it overwrites. */
-    void prefetchChains(int[] hashes, int count, Prefetcher prefetcher) {
-        for (int index = 0; index < count; index++) {
-            hashes[index] = getBucket(hashes[index]);
+    /** As {@link #findFirst} for several hashes. All chains advance together, so that their cache misses overlap. */
+    int[] findFirstIds(int[] hashes) {
+        int[] ids = new int[hashes.length];
+        int[] pending = new int[hashes.length];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = getBucket(hashes[index]);
+            pending[index] = index;
         }
-        prefetcher.startAt(hashes, 0, count).followLinks(buckets);
-        for (int depth = 0; depth < 2 * IDS_PER_BUCKET; depth++) {
-            prefetcher.followRecords(nodes, 2, 1, -1);
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = buckets.getInt(ids[index]) - 1;
         }
+        long[] loadedNodes = new long[hashes.length];
+        int pendingCount = hashes.length;
+        while (pendingCount > 0) {
+            int loadedCount = pendingCount;
+            for (int item = 0; item < loadedCount; item++) {
+                loadedNodes[item] = nodes.getLong(Math.max(0, ids[pending[item]]));
+            }
+            pendingCount = 0;
+            for (int item = 0; item < loadedCount; item++) {
+                int index = pending[item];
+                if (ids[index] >= 0 && (int) loadedNodes[item] != hashes[index]) {
+                    ids[index] = (int) (loadedNodes[item] >>> 32) - 1;
+                    pending[pendingCount++] = index;
+                }
+            }
+        }
+        return ids;
     }
 
     /** Returns the next id with the same hash as {@code id}, or -1. */

@@ -76,23 +76,23 @@ public final class KeyIndex {
 
     /** Returns the id of {@code key}, or {@link #NOT_FOUND}. Several threads may call it while none writes. */
     public int findId(byte[] key) {
-        return findId(key, hashKey(key));
+        long hash = hashKey(key);
+        return confirmId(key, hash, chains.findFirst((int) hash));
     }
 
     /**
      * As {@link #findId(byte[])} for at most {@link Prefetcher#GROUP_SIZE} keys, and faster. A null key is not found.
      */
-    public int[] findIds(List<byte @Nullable []> keys, Prefetcher prefetcher) {
+    public int[] findIds(List<byte @Nullable []> keys) {
         long[] hashes = new long[keys.size()];
-        int[] ids = new int[keys.size()];
-        for (int index = 0; index < ids.length; index++) {
+        int[] storedHashes = new int[keys.size()];
+        for (int index = 0; index < hashes.length; index++) {
             byte[] key = keys.get(index);
             hashes[index] = key == null ? 0 : hashKey(key);
-            ids[index] = (int) hashes[index];
+            storedHashes[index] = (int) hashes[index];
         }
-        chains.prefetchChains(ids, ids.length, prefetcher);
+        int[] ids = chains.findFirstIds(storedHashes);
         if (hasInexactHashes.get() != 0) {
-            Arrays.setAll(ids, index -> chains.findFirst((int) hashes[index]));
             prefetchImages(ids);
         }
         for (int index = 0; index < ids.length; index++) {
@@ -100,7 +100,8 @@ public final class KeyIndex {
             // Siblings are usually adjacent, which saves their look-ups.
             boolean isRepeated =
                     index > 0 && hashes[index] == hashes[index - 1] && Arrays.equals(key, keys.get(index - 1));
-            ids[index] = key == null ? NOT_FOUND : isRepeated ? ids[index - 1] : findId(key, hashes[index]);
+            ids[index] =
+                    key == null ? NOT_FOUND : isRepeated ? ids[index - 1] : confirmId(key, hashes[index], ids[index]);
         }
         return ids;
     }
@@ -119,9 +120,10 @@ public final class KeyIndex {
         log.prefetchImages(addresses);
     }
 
-    private int findId(byte[] key, long hash) {
+    /** Returns the id of {@code key} among those with its hash, of which {@code firstId} is the first. */
+    private int confirmId(byte[] key, long hash, int firstId) {
         boolean isExact = hash < INEXACT_HASH && hasInexactHashes.get() == 0;
-        int id = chains.findFirst((int) hash);
+        int id = firstId;
         while (id != NOT_FOUND && !isExact && !Arrays.equals(key, readKey(id))) {
             id = chains.findNext(id);
         }
