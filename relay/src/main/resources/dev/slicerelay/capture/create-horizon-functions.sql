@@ -43,30 +43,13 @@ BEGIN
         - (SELECT coalesce(range_agg(int8range(id::text::bigint, id::text::bigint, '[]')), '{}') FROM pg_snapshot_xip(later) id);
 END $$;
 
--- A superset of subtract_snapshots with fewer runs, each of which costs up to 16 index scans per segment. It adds the
--- transactions that began after snapshot earlier, and short gaps between those that have ended since. It never includes
--- a transaction that is open in both snapshots, whose records every batch would otherwise visit.
-CREATE FUNCTION slicerelay.cover_batch(earlier pg_snapshot, later pg_snapshot) RETURNS int8multirange
-LANGUAGE plpgsql IMMUTABLE STRICT AS $$
-BEGIN
-    RETURN int8multirange(int8range(pg_snapshot_xmax(earlier)::text::bigint, pg_snapshot_xmax(later)::text::bigint)) + (
-        SELECT coalesce(range_agg(int8range(id, CASE WHEN next_ended AND next_id - id <= 16 THEN next_id ELSE id + 1 END)), '{}')
-        FROM (
-            SELECT id, ended, lead(id) OVER ascending AS next_id, lead(ended) OVER ascending AS next_ended
-            FROM (
-                SELECT xid::text::bigint AS id, pg_visible_in_snapshot(xid, later) AS ended, index
-                FROM pg_snapshot_xip(earlier) WITH ORDINALITY open_transaction(xid, index)
-            ) transactions
-            WINDOW ascending AS (ORDER BY index)
-        ) neighbors
-        WHERE ended);
-END $$;
-
--- A long run of ids is read in blocks of 1,024, so that its heap pages stay cached between the scans of its 16 stripes.
+-- Scans only the runs of ended transactions, so the records of an open transaction are never visited. A long run is
+-- read in blocks of 1,024 ids, so that its heap pages stay cached between the scans of its 16 stripes.
 -- The planner inlines this function, so the result streams. OFFSET 0 forces the nested loop.
-CREATE FUNCTION slicerelay.scan_journal(runs int8multirange) RETURNS SETOF slicerelay.journal LANGUAGE sql STABLE AS $$
+CREATE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
+LANGUAGE sql STABLE AS $$
     SELECT record.*
-    FROM unnest(runs) ids, LATERAL (
+    FROM unnest(slicerelay.subtract_snapshots(later, earlier)) ids, LATERAL (
         SELECT generate_series(block, least(block + 16, upper(ids)) - 1), least(block + 1024, upper(ids))
         FROM generate_series(lower(ids), upper(ids) - 1, 1024) block
     ) scan(first_id, end_id), LATERAL (
@@ -75,17 +58,10 @@ CREATE FUNCTION slicerelay.scan_journal(runs int8multirange) RETURNS SETOF slice
     ) record
 $$;
 
-CREATE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
-LANGUAGE sql STABLE AS $$
-    SELECT * FROM slicerelay.scan_journal(slicerelay.cover_batch(earlier, later))
-    WHERE pg_visible_in_snapshot(xid, later) AND NOT pg_visible_in_snapshot(xid, earlier)
-$$;
-
--- Polls repeat this from one horizon, so it scans the exact runs and never visits the records of an open transaction.
 CREATE FUNCTION slicerelay.has_records(earlier pg_snapshot, later pg_snapshot) RETURNS boolean LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM slicerelay.scan_journal(slicerelay.subtract_snapshots(later, earlier)));
+    RETURN EXISTS (SELECT FROM slicerelay.read_batch(earlier, later));
 END $$;
 
 -- Truncates a segment whose records all precede the oldest stored horizon. The lock never waits.
