@@ -92,3 +92,27 @@ cache misses and rehashing.
 
 Together they give 483,000 to 584,000 records/s. The changes within a row were not timed separately. `relay-throughput`,
 whose 10 million records are one spilled batch and which includes the closure, rose from 233,000 to 364,000 (one run each).
+
+## Other trigger bodies
+
+On a quiet 8-core machine, the triggers add about 0.45 cores to the writers' 1.2 at peak load. These prototypes tried to lower
+that. "Guard" tests `pg_column_size` of the rows instead of catching errors, which avoids a subtransaction. "Statement" writes one
+record per statement from its transition tables. Times are medians of three loops in one backend. The ratios are from `pgbench`
+with 192 clients in five alternating rounds of 5 s.
+
+| Variant | µs per 1-row transaction | µs per 10 rows | Throughput, % of no trigger, sorted |
+|---|---|---|---|
+| No trigger | 27 | 57 | |
+| The product's trigger | 51 | 192 | 71, 72, 73, 77, 78 |
+| Guard | 45 | 185 | 73, 73, 74, 76, 97 |
+| Binary images, no checks | 41 | 191 | |
+| No images, no checks | 40 | 141 | 75, 79, 85, 85, 94 |
+| Statement | 60 | 128 | 69, 69, 73, 75, 79 |
+
+More than half of the cost is the call and the INSERT, which no PL/pgSQL body avoids. The guard gains about one point, and would
+let an error in formatting a row fail the writer. A statement trigger halves the cost of 10-row statements, but costs more for
+single rows, and misses direct writes to partitions. The trigger is unchanged.
+
+`capture-cost` with one relay and 30 offices on the source's machine gave medians of 78.9, 72.0 and 76.3% in three runs, and 64 to
+81% over their nine pairs. Captured writers wait as the others do, on WAL writes and their clients; relation extension and
+buffer locks are 1.4% of the samples. The feed's session takes up to 0.5 of the 8 cores in these runs.

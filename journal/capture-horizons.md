@@ -44,3 +44,21 @@ The first version refilled the hash map between spills. A quarter of its samples
 
 A restored dump could be adopted automatically, since offices ahead of it are outside its history anyway. But a relay that
 connects while the restore is running would deliver half-filled tables, so capture waits for `accept-history`.
+
+## The source's CPU per horizon
+
+At peak load on a quiet 8-core machine, the feed's session used 0.22 cores, or 4.4 ms per horizon. With 66 captured tables, the
+catalog checksum takes 0.7 to 1.1 ms, planning the batch's COPY 1.3 ms, and running it 0.9 ms.
+
+| Design | Result | Kept |
+|---|---|---|
+| A prepared statement for up to 4,096 records and 2 MiB, and COPY beyond that | 0.21, 0.22, 0.22 → 0.18, 0.20, 0.19 cores in three alternating runs of `peak` | yes |
+| The checksum by ranges of object ids instead of one index search per table and catalog (a SQL prototype) | 0.70 → 0.49 ms when all tables form one range, which a schema that grew over years does not | no |
+| Fewer, wider runs of transaction ids with a visibility filter ("Merge neighboring transaction id runs in batch reads") | With 61 open transactions, 30 → 3.4 runs, and 0.72–0.82 → 0.52–0.78 ms per batch on a busy machine | no: it can scan a large transaction's records several times |
+
+The prepared statement saved less than half of what the planning time suggested. A poll now takes 1.7 ms and a batch 1.6 ms. The profile
+of the session was flat: buffer look-ups 6%, B-tree comparisons 5%, the kernel 16%.
+
+The checksum could be skipped until PostgreSQL invalidates a cached plan that depends on the tables. That was not built, because
+it is unsafe: a commit becomes visible before its invalidation messages are sent. The remaining option is fewer horizons,
+which adds lag. It cannot reach T2's central CPU, of which the writers alone use more than the target.

@@ -21,3 +21,23 @@ separately.
 **The second run failed on a warning.** An office's PostgreSQL crashed during a rollback, and the office's message left out the
 cause, so the test could not attribute it to the fault. The office recovered in 5 s. It now reports the driver's error. No test
 forces that timing, and the soak was not repeated.
+
+## The cause was the index
+
+Measured separately in a soak with 16 source crashes in five minutes, the heap stayed at 42 pages while the index grew from 4 to 33.
+The next guess, that VACUUM skips empty heap pages after a crash, was therefore wrong too. A script that inserts, deletes and
+vacuums reproduced it:
+
+| | Index pages after 3, 12 and 24 rounds |
+|---|---|
+| No crash | 20, 20, 20 |
+| A crash after each round | 26, 73, 135, of which 128 were deleted pages that the free space map did not list |
+
+An index's free space map is not in the WAL. After a crash, inserts extend the index until the next VACUUM, and VACUUM never
+shrinks an index. An open transaction likewise leaves a heap at its largest size. More frequent vacuums only slow this down.
+
+Relays now vacuum all state tables, and rewrite one that stays above four times the size of its rows. That bounds them whatever
+the cause. Rotating the horizons through truncated segments, as the journal does, was rejected by reasoning: one unique index
+decides the race for a horizon number, and office states cannot be rotated at all.
+
+The soak now checks heaps and indexes separately, with 64 KiB of tolerance instead of 2 MiB.
