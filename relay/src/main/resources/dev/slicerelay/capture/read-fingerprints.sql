@@ -3,8 +3,9 @@ SELECT c.oid,
     concat_ws(' ', c.relfilenode,
         (SELECT string_agg(version, ',' ORDER BY version) FROM slicerelay.capture_trigger WHERE relation = c.oid),
         (SELECT string_agg(atttypid::text, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
-        -- SET EXPRESSION changes the values of a virtual column without writing a row or a file.
-        (SELECT string_agg(adbin::text, ',' ORDER BY adnum)
+        -- SET EXPRESSION changes the values of a virtual column without writing a row or a file. It assigns a new oid,
+        -- which also reveals an expression that was changed and restored.
+        (SELECT string_agg(pg_attrdef.oid::text, ',' ORDER BY adnum)
          FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
          WHERE adrelid = c.oid AND attgenerated = 'v')),
     ARRAY(
