@@ -6,6 +6,7 @@ import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
@@ -14,31 +15,47 @@ import org.postgresql.util.PGobject;
 final class BinaryArray extends PGobject implements PGBinaryObject {
     private static final int HEADER_BYTES = 5 * Integer.BYTES;
 
+    private final BinaryType elementType;
     private final transient ByteBuffer buffer;
 
-    private BinaryArray(BinaryType elementType, ByteBuffer buffer) {
-        this.buffer = buffer;
+    private BinaryArray(BinaryType elementType, int elementCount, int maxElementBytes) {
+        this.elementType = elementType;
         setType(elementType.arrayName);
+        buffer = ByteBuffer.allocate(HEADER_BYTES + maxElementBytes);
+        // One dimension, which may have NULLs and starts at index 1.
+        buffer.putInt(1).putInt(1).putInt(elementType.oid).putInt(elementCount).putInt(1);
     }
 
-    /** Returns an array whose elements can be cast to the type of {@code match}, or null if a value needs the codec. */
-    static @Nullable BinaryArray tryEncode(Lookup.Match match, RowBatch rows) {
-        BinaryType type = selectType(match);
-        if (type == null || match.normalized()) {
-            return null;
+    /** Returns for each of {@code values} an array that can be cast to its type, or null if an element needs the codec. */
+    static @Nullable BinaryArray[] encodeArrays(List<Lookup.Match> values, RowBatch rows) {
+        @Nullable BinaryType[] types = new BinaryType[values.size()];
+        for (int index = 0; index < types.length; index++) {
+            types[index] = values.get(index).normalized() ? null : selectType(values.get(index));
         }
-        int column = match.valueIndex();
-        ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + type.computeMaxBytes(rows, column));
-        // One dimension, which may have NULLs and starts at index 1.
-        buffer.putInt(1).putInt(1).putInt(type.oid).putInt(rows.size()).putInt(1);
-        for (int index = 0; index < rows.size(); index++) {
-            Row row = rows.getRow(index);
-            if (!row.isNull(column) && Surrogates.matchesForm(row, column)) {
-                return null;
+        int[] byteCounts = BinaryType.computeMaxBytes(types, values, rows);
+        @Nullable BinaryArray[] arrays = new BinaryArray[types.length];
+        for (int index = 0; index < types.length; index++) {
+            BinaryType type = types[index];
+            arrays[index] = type == null ? null : new BinaryArray(type, rows.size(), byteCounts[index]);
+        }
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            Row row = rows.getRow(rowIndex);
+            for (int index = 0; index < arrays.length; index++) {
+                BinaryArray array = arrays[index];
+                if (array != null && !array.tryAddValue(values.get(index), row)) {
+                    arrays[index] = null;
+                }
             }
-            type.writeField(match.valueColumn(), row, column, buffer);
         }
-        return new BinaryArray(type, buffer);
+        return arrays;
+    }
+
+    private boolean tryAddValue(Lookup.Match match, Row row) {
+        if (!row.isNull(match.valueIndex()) && Surrogates.matchesForm(row, match.valueIndex())) {
+            return false;
+        }
+        elementType.writeField(match.valueColumn(), row, match.valueIndex(), buffer);
+        return true;
     }
 
     private static @Nullable BinaryType selectType(Lookup.Match match) {

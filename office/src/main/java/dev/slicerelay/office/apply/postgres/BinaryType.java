@@ -3,8 +3,10 @@ package dev.slicerelay.office.apply.postgres;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.Oid;
@@ -25,8 +27,8 @@ enum BinaryType {
     BYTEA(Oid.BYTEA, Oid.BYTEA_ARRAY),
     TEXT(Oid.TEXT, Oid.TEXT_ARRAY);
 
-    /** The longest field of a long value: a length, a numeric's header and five of its digits. */
-    private static final int MAX_LONG_FIELD_BYTES = 22;
+    /** A length, a header and five digits. */
+    private static final int MAX_NUMERIC_FIELD_BYTES = 22;
 
     private static final int NUMERIC_BASE = 10_000;
     private static final int NUMERIC_NEGATIVE = 0x4000;
@@ -67,17 +69,31 @@ enum BinaryType {
         return !kind.isLong() && kind != ValueKind.BYTES;
     }
 
-    /** Returns an upper bound on the size of the fields of one column. */
-    int computeMaxBytes(RowBatch rows, int column) {
-        if (this != TEXT && this != BYTEA) {
-            return rows.size() * (this == NUMERIC ? MAX_LONG_FIELD_BYTES : Integer.BYTES + Long.BYTES);
+    /** Returns an upper bound on the size of the fields of each of {@code values}, or 0 where the type is null. */
+    static int[] computeMaxBytes(@Nullable BinaryType[] types, List<Lookup.Match> values, RowBatch rows) {
+        int[] byteCounts = new int[types.length];
+        int[] strings = new int[types.length];
+        int stringCount = 0;
+        for (int index = 0; index < types.length; index++) {
+            byteCounts[index] = rows.size()
+                    * switch (types[index]) {
+                        case null -> 0;
+                        case NUMERIC -> MAX_NUMERIC_FIELD_BYTES;
+                        case TEXT, BYTEA -> {
+                            strings[stringCount++] = index;
+                            yield Integer.BYTES;
+                        }
+                        default -> Integer.BYTES + Long.BYTES;
+                    };
         }
-        int byteCount = 0;
-        for (int index = 0; index < rows.size(); index++) {
-            Row row = rows.getRow(index);
-            byteCount += Integer.BYTES + (row.isNull(column) ? 0 : row.getLength(column));
+        for (int rowIndex = 0; stringCount > 0 && rowIndex < rows.size(); rowIndex++) {
+            Row row = rows.getRow(rowIndex);
+            for (int string = 0; string < stringCount; string++) {
+                int column = values.get(strings[string]).valueIndex();
+                byteCounts[strings[string]] += row.isNull(column) ? 0 : row.getLength(column);
+            }
         }
-        return byteCount;
+        return byteCounts;
     }
 
     /** Writes a length and a value, as both COPY and arrays have them. An integer must be in this type's range. */

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.ByteStreamWriter;
@@ -33,7 +34,7 @@ final class CopyLoader {
                 .filter(Objects::nonNull)
                 .toArray(BinaryType[]::new);
         boolean binary = types.length == columns.size() && hasBoundTypes(session, table, columns);
-        ByteBuffer data = binary ? encodeBinary(table, types, rows) : encodeText(table, rows);
+        ByteBuffer data = binary ? encodeBinary(columns, types, rows) : encodeText(table, rows);
         CopyIn copy = manager.copyIn(
                 "COPY " + table.getSqlName() + " (" + SqlText.joinEach(columns, ", ", Lookup.Match::expression)
                         + ") FROM STDIN" + (binary ? " (FORMAT binary)" : ""));
@@ -55,12 +56,11 @@ final class CopyLoader {
                         column -> "pg_typeof(" + column.expression() + ") = '" + column.castType() + "'::regtype"));
     }
 
-    private static ByteBuffer encodeBinary(BoundTable table, BinaryType[] types, RowBatch rows) {
-        Column[] columns = table.getTable().columns().toArray(Column[]::new);
-        int capacity = BINARY_HEADER.length + (rows.size() + 1) * Short.BYTES;
-        for (int column = 0; column < types.length; column++) {
-            capacity += types[column].computeMaxBytes(rows, column);
-        }
+    private static ByteBuffer encodeBinary(List<Lookup.Match> values, BinaryType[] types, RowBatch rows) {
+        Column[] columns = values.stream().map(Lookup.Match::valueColumn).toArray(Column[]::new);
+        int capacity = BINARY_HEADER.length
+                + (rows.size() + 1) * Short.BYTES
+                + IntStream.of(BinaryType.computeMaxBytes(types, values, rows)).sum();
         ByteBuffer output = ByteBuffer.allocate(capacity).put(BINARY_HEADER);
         for (int index = 0; index < rows.size(); index++) {
             Row row = rows.getRow(index);

@@ -188,8 +188,9 @@ final class PostgresRowStatements implements RowStatements {
         }
         PreparedStatement statement = dialect.getSession().prepareStatement(definition.sql());
         List<Lookup.Match> values = definition.values();
+        @Nullable BinaryArray[] arrays = BinaryArray.encodeArrays(values, rows);
         for (int index = 0; index < values.size(); index++) {
-            BinaryArray array = BinaryArray.tryEncode(values.get(index), rows);
+            BinaryArray array = arrays[index];
             statement.setObject(index + 1, array != null ? array : encodeTexts(values.get(index), rows));
         }
         return statement;
