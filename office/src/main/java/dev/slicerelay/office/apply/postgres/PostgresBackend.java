@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.dialect.LoadPermit;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.ConfigurationException;
@@ -23,7 +25,7 @@ public final class PostgresBackend implements Backend {
     private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
 
     private final Surrogates surrogates = new Surrogates();
-    private final PostgresUrl url;
+    private final LoadPermit permit = new LoadPermit(); private final PostgresUrl url;
 
     public PostgresBackend(PostgresUrl url) {
         this.url = url;
@@ -32,7 +34,7 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
+            return openConnection(permit, "SELECT pg_advisory_lock(" + LOCK_KEY
                     + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
         } catch (SQLException e) {
             if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
@@ -47,10 +49,13 @@ public final class PostgresBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        return openConnection(new LoadPermit(), "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
 
-    private Dialect openConnection(String setupSql) throws SQLException {
+    @Override
+public boolean isMachineContended() { return permit.isContended(); }
+
+private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {
         Properties properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.
@@ -68,7 +73,7 @@ public final class PostgresBackend implements Backend {
             session.executeScript("postgres/session");
             session.executeSql(setupSql);
             session.getConnection().setAutoCommit(false);
-            return new PostgresDialect(session, surrogates);
+            return new PostgresDialect(session, surrogates, connectionPermit);
         } catch (SQLException e) {
             session.close();
             throw e;

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.dialect.LoadPermit;
+
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -42,9 +44,9 @@ final class PostgresDialect implements Dialect {
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
-    PostgresDialect(SqlSession session, Surrogates surrogates) {
+    PostgresDialect(SqlSession session, Surrogates surrogates, LoadPermit permit) {
         this.session = session;
-        rowStatements = new PostgresRowStatements(this, new PostgresValueCodec(surrogates));
+        rowStatements = new PostgresRowStatements(this, new PostgresValueCodec(surrogates), permit);
     }
 
     @Override
@@ -163,7 +165,7 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public void prepareLoad() {
-        rowStatements.setLoading(true);
+        rowStatements.prepareLoad();
     }
 
     @Override
@@ -192,14 +194,14 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public void commitTransaction() throws SQLException {
-        rowStatements.setLoading(false);
+        rowStatements.endTransaction();
         session.getConnection().commit();
         committedSincePoll = true;
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
-        rowStatements.setLoading(false);
+        rowStatements.endTransaction();
         session.getConnection().rollback();
     }
 

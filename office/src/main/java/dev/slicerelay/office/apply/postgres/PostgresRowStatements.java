@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.dialect.LoadPermit;
+
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
@@ -38,14 +40,14 @@ final class PostgresRowStatements implements RowStatements {
     private static final String PROBE_REFUSALS = SqlText.loadResource("postgres/probe-refusals");
 
     private final Dialect dialect;
-    private final ValueCodec codec;
+    private final ValueCodec codec; private final LoadPermit permit;
     private final Map<WriteKey, ArrayStatement> writes = new HashMap<>();
     private boolean loading;
     private long insertedRowCount;
 
     private record WriteKey(BoundTable table, Operation operation, List<Integer> columns) {}
 
-    PostgresRowStatements(Dialect dialect, ValueCodec codec) {
+    PostgresRowStatements(Dialect dialect, ValueCodec codec, LoadPermit permit) { this.permit = permit;
         this.dialect = dialect;
         this.codec = codec;
     }
@@ -56,9 +58,9 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     /** Makes every chunk use a savepoint, so that one refusal does not restart a large transaction. */
-    void setLoading(boolean value) {
-        loading = value;
-    }
+    void prepareLoad() { loading = true; }
+
+void endTransaction() { loading = false; permit.releasePermit(); }
 
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
@@ -71,7 +73,7 @@ final class PostgresRowStatements implements RowStatements {
         if (!loading && rows.size() < MIN_COPY_ROW_COUNT) {
             return insertRows(table, rows);
         }
-        loading = true;
+        loading = true; permit.admitWrites(rows.size());
         insertedRowCount += rows.size();
         int[] count = new int[1];
         SQLException error = dialect.runInSavepoint(
@@ -81,12 +83,12 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
+        permit.admitWrites(rows.size()); return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
     }
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
+        permit.admitDeletes(keys.size()); return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
