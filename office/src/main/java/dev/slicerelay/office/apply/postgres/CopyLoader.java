@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import java.util.function.Function;
+
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;
@@ -25,7 +27,10 @@ final class CopyLoader {
     private static final byte[] BINARY_HEADER =
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
-    private CopyLoader() {}
+    private static final byte[] BINARY_TRAILER = {-1, -1};
+private static final int PART_ROW_COUNT = 500;
+
+private CopyLoader() {}
 
     static int copyRows(SqlSession session, CopyManager manager, BoundTable table, RowBatch rows) throws SQLException {
         List<Lookup.Match> columns = table.matchColumns(table.getWritableColumns());
@@ -34,12 +39,20 @@ final class CopyLoader {
                 .filter(Objects::nonNull)
                 .toArray(BinaryType[]::new);
         boolean binary = types.length == columns.size() && hasBoundTypes(session, table, columns);
-        ByteBuffer data = binary ? encodeBinary(columns, types, rows) : encodeText(table, rows);
         CopyIn copy = manager.copyIn(
                 "COPY " + table.getSqlName() + " (" + SqlText.joinEach(columns, ", ", Lookup.Match::expression)
                         + ") FROM STDIN" + (binary ? " (FORMAT binary)" : ""));
-        copy.writeToCopy(ByteStreamWriter.of(data));
-        return (int) copy.endCopy();
+        try { if (binary) { copy.writeToCopy(BINARY_HEADER, 0, BINARY_HEADER.length);
+writeParts(copy, rows, part -> encodeBinary(columns, types, part));
+copy.writeToCopy(BINARY_TRAILER, 0, BINARY_TRAILER.length);
+} else {
+CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
+writeParts(copy, rows, part -> encodeText(format, part));
+}
+        } catch (RuntimeException e) {
+// The rollback would wait for the end of the COPY.
+copy.cancelCopy(); throw e; }
+return (int) copy.endCopy();
     }
 
     /**
@@ -56,12 +69,19 @@ final class CopyLoader {
                         column -> "pg_typeof(" + column.expression() + ") = '" + column.castType() + "'::regtype"));
     }
 
-    private static ByteBuffer encodeBinary(List<Lookup.Match> values, BinaryType[] types, RowBatch rows) {
+    /** The server inserts each part while the next is encoded. */
+private static void writeParts(CopyIn copy, RowBatch rows, Function<RowBatch, ByteBuffer> encoder) throws SQLException {
+for (int start = 0; start < rows.size(); start += PART_ROW_COUNT) {
+int offset = start;
+copy.writeToCopy(ByteStreamWriter.of(encoder.apply(new RowBatch(Math.min(PART_ROW_COUNT, rows.size() - start), index -> rows.getRow(offset + index)))));
+copy.flushCopy();
+}}
+
+private static ByteBuffer encodeBinary(List<Lookup.Match> values, BinaryType[] types, RowBatch rows) {
         Column[] columns = values.stream().map(Lookup.Match::valueColumn).toArray(Column[]::new);
-        int capacity = BINARY_HEADER.length
-                + (rows.size() + 1) * Short.BYTES
+        int capacity = rows.size() * Short.BYTES
                 + IntStream.of(BinaryType.computeMaxBytes(types, values, rows)).sum();
-        ByteBuffer output = ByteBuffer.allocate(capacity).put(BINARY_HEADER);
+        ByteBuffer output = ByteBuffer.allocate(capacity);
         for (int index = 0; index < rows.size(); index++) {
             Row row = rows.getRow(index);
             output.putShort((short) types.length);
@@ -69,11 +89,10 @@ final class CopyLoader {
                 types[column].writeField(columns[column], row, column, output);
             }
         }
-        return output.putShort((short) -1).flip();
+        return output.flip();
     }
 
-    private static ByteBuffer encodeText(BoundTable table, RowBatch rows) {
-        CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
+    private static ByteBuffer encodeText(CopyText format, RowBatch rows) {
         ByteWriter text = new ByteWriter();
         for (int index = 0; index < rows.size(); index++) {
             format.writeLine(rows.getRow(index), text);

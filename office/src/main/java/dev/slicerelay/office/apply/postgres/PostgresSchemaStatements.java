@@ -102,15 +102,16 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
-        session.executeSql("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on");
+        // New tables have no statistics, so the planner could validate a key with one index probe for each row.
+session.executeSql("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
         for (NewForeignKeys keys : additions) {
             alterTable(
                     keys.table(),
                     SqlText.joinEach(
                             keys.definitions(),
                             ", ",
-                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID")));
-        }
+                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID"))); }
+session.executeSql("SET LOCAL enable_nestloop = on");
     }
 
     @Override
