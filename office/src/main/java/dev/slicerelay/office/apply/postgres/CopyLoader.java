@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import java.util.function.Function;
-
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;
@@ -16,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
@@ -28,9 +27,9 @@ final class CopyLoader {
             "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
     private static final byte[] BINARY_TRAILER = {-1, -1};
-private static final int PART_ROW_COUNT = 500;
+    private static final int PART_ROW_COUNT = 500;
 
-private CopyLoader() {}
+    private CopyLoader() {}
 
     static int copyRows(SqlSession session, CopyManager manager, BoundTable table, RowBatch rows) throws SQLException {
         List<Lookup.Match> columns = table.matchColumns(table.getWritableColumns());
@@ -42,17 +41,21 @@ private CopyLoader() {}
         CopyIn copy = manager.copyIn(
                 "COPY " + table.getSqlName() + " (" + SqlText.joinEach(columns, ", ", Lookup.Match::expression)
                         + ") FROM STDIN" + (binary ? " (FORMAT binary)" : ""));
-        try { if (binary) { copy.writeToCopy(BINARY_HEADER, 0, BINARY_HEADER.length);
-writeParts(copy, rows, part -> encodeBinary(columns, types, part));
-copy.writeToCopy(BINARY_TRAILER, 0, BINARY_TRAILER.length);
-} else {
-CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
-writeParts(copy, rows, part -> encodeText(format, part));
-}
+        try {
+            if (binary) {
+                copy.writeToCopy(BINARY_HEADER, 0, BINARY_HEADER.length);
+                writeParts(copy, rows, part -> encodeBinary(columns, types, part));
+                copy.writeToCopy(BINARY_TRAILER, 0, BINARY_TRAILER.length);
+            } else {
+                CopyText format = CopyText.forRows(table.getSchema(), table.getIndex());
+                writeParts(copy, rows, part -> encodeText(format, part));
+            }
         } catch (RuntimeException e) {
-// The rollback would wait for the end of the COPY.
-copy.cancelCopy(); throw e; }
-return (int) copy.endCopy();
+            // The rollback would wait for the end of the COPY.
+            copy.cancelCopy();
+            throw e;
+        }
+        return (int) copy.endCopy();
     }
 
     /**
@@ -70,14 +73,17 @@ return (int) copy.endCopy();
     }
 
     /** The server inserts each part while the next is encoded. */
-private static void writeParts(CopyIn copy, RowBatch rows, Function<RowBatch, ByteBuffer> encoder) throws SQLException {
-for (int start = 0; start < rows.size(); start += PART_ROW_COUNT) {
-int offset = start;
-copy.writeToCopy(ByteStreamWriter.of(encoder.apply(new RowBatch(Math.min(PART_ROW_COUNT, rows.size() - start), index -> rows.getRow(offset + index)))));
-copy.flushCopy();
-}}
+    private static void writeParts(CopyIn copy, RowBatch rows, Function<RowBatch, ByteBuffer> encoder)
+            throws SQLException {
+        for (int start = 0; start < rows.size(); start += PART_ROW_COUNT) {
+            int offset = start;
+            copy.writeToCopy(ByteStreamWriter.of(encoder.apply(new RowBatch(
+                    Math.min(PART_ROW_COUNT, rows.size() - start), index -> rows.getRow(offset + index)))));
+            copy.flushCopy();
+        }
+    }
 
-private static ByteBuffer encodeBinary(List<Lookup.Match> values, BinaryType[] types, RowBatch rows) {
+    private static ByteBuffer encodeBinary(List<Lookup.Match> values, BinaryType[] types, RowBatch rows) {
         Column[] columns = values.stream().map(Lookup.Match::valueColumn).toArray(Column[]::new);
         int capacity = rows.size() * Short.BYTES
                 + IntStream.of(BinaryType.computeMaxBytes(types, values, rows)).sum();

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.dialect.LoadPermit;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.ConfigurationException;
@@ -10,6 +8,7 @@ import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -25,7 +24,8 @@ public final class PostgresBackend implements Backend {
     private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
 
     private final Surrogates surrogates = new Surrogates();
-    private final LoadPermit permit = new LoadPermit(); private final PostgresUrl url;
+    private final LoadPermit permit = new LoadPermit();
+    private final PostgresUrl url;
 
     public PostgresBackend(PostgresUrl url) {
         this.url = url;
@@ -34,8 +34,10 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection(permit, "SELECT pg_advisory_lock(" + LOCK_KEY
-                    + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
+            return openConnection(
+                    permit,
+                    "SELECT pg_advisory_lock(" + LOCK_KEY
+                            + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
         } catch (SQLException e) {
             if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
@@ -49,13 +51,17 @@ public final class PostgresBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        return openConnection(new LoadPermit(), "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        return openConnection(
+                new LoadPermit(),
+                "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
 
     @Override
-public boolean isMachineContended() { return permit.isContended(); }
+    public boolean isMachineContended() {
+        return permit.isContended();
+    }
 
-private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {
+    private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {
         Properties properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.

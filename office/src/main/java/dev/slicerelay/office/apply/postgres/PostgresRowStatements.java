@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.dialect.LoadPermit;
-
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
@@ -11,6 +9,7 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -40,14 +39,16 @@ final class PostgresRowStatements implements RowStatements {
     private static final String PROBE_REFUSALS = SqlText.loadResource("postgres/probe-refusals");
 
     private final Dialect dialect;
-    private final ValueCodec codec; private final LoadPermit permit;
+    private final ValueCodec codec;
+    private final LoadPermit permit;
     private final Map<WriteKey, ArrayStatement> writes = new HashMap<>();
     private boolean loading;
     private long insertedRowCount;
 
     private record WriteKey(BoundTable table, Operation operation, List<Integer> columns) {}
 
-    PostgresRowStatements(Dialect dialect, ValueCodec codec, LoadPermit permit) { this.permit = permit;
+    PostgresRowStatements(Dialect dialect, ValueCodec codec, LoadPermit permit) {
+        this.permit = permit;
         this.dialect = dialect;
         this.codec = codec;
     }
@@ -58,9 +59,14 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     /** Makes every chunk use a savepoint, so that one refusal does not restart a large transaction. */
-    void prepareLoad() { loading = true; }
+    void prepareLoad() {
+        loading = true;
+    }
 
-void endTransaction() { loading = false; permit.releasePermit(); }
+    void endTransaction() {
+        loading = false;
+        permit.releasePermit();
+    }
 
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
@@ -73,7 +79,8 @@ void endTransaction() { loading = false; permit.releasePermit(); }
         if (!loading && rows.size() < MIN_COPY_ROW_COUNT) {
             return insertRows(table, rows);
         }
-        loading = true; permit.admitWrites(rows.size());
+        loading = true;
+        permit.admitWrites(rows.size());
         insertedRowCount += rows.size();
         int[] count = new int[1];
         SQLException error = dialect.runInSavepoint(
@@ -83,12 +90,14 @@ void endTransaction() { loading = false; permit.releasePermit(); }
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        permit.admitWrites(rows.size()); return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
+        permit.admitWrites(rows.size());
+        return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
     }
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        permit.admitDeletes(keys.size()); return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
+        permit.admitDeletes(keys.size());
+        return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */

@@ -103,15 +103,17 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public void addForeignKeys(List<NewForeignKeys> additions) throws SQLException {
         // New tables have no statistics, so the planner could validate a key with one index probe for each row.
-session.executeSql("SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
+        session.executeSql(
+                "SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off");
         for (NewForeignKeys keys : additions) {
             alterTable(
                     keys.table(),
                     SqlText.joinEach(
                             keys.definitions(),
                             ", ",
-                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID"))); }
-session.executeSql("SET LOCAL enable_nestloop = on");
+                            definition -> "ADD " + definition + (keys.validate() ? "" : " NOT VALID")));
+        }
+        session.executeSql("SET LOCAL enable_nestloop = on");
     }
 
     @Override

@@ -59,7 +59,7 @@ final class SqliteDialect implements Dialect {
         this.checkpointer = checkpointer;
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
-        rowStatements = new SqliteRowStatements(session, new SqliteValueCodec(surrogates, encoding), permit);
+        rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), permit);
         dataVersion = session.queryLong("PRAGMA data_version");
     }
 

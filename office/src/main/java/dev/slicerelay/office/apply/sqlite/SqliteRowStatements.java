@@ -8,11 +8,13 @@ import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.TableStatements.Template;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreStatement;
 
@@ -29,6 +32,7 @@ final class SqliteRowStatements implements RowStatements {
     /** These threads shorten a large index build by a third, for half as much CPU time again. More gain nothing. */
     private static final int SORT_THREAD_COUNT = 2;
 
+    private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final LoadPermit permit;
@@ -41,9 +45,10 @@ final class SqliteRowStatements implements RowStatements {
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
     private record PreparedGroup(Template template, PreparedStatement statement) {}
 
-    SqliteRowStatements(SqlSession session, SqliteValueCodec codec, LoadPermit permit) {
+    SqliteRowStatements(Dialect dialect, SqliteValueCodec codec, LoadPermit permit) {
         this.permit = permit;
-        this.session = session;
+        this.dialect = dialect;
+        session = dialect.getSession();
         this.codec = codec;
     }
 
@@ -100,6 +105,38 @@ final class SqliteRowStatements implements RowStatements {
             hasNull |= keys.getRow(index).isNull(0);
         }
         return executeRows(getStatements(table).getDelete(), keys, !hasNull);
+    }
+
+    /** Without triggers, an insert that violates a constraint has no effect, so the rows can share one savepoint. */
+    @Override
+    public void probeRefusals(
+            BoundTable table,
+            Operation operation,
+            List<Integer> columns,
+            RowBatch rows,
+            ObjIntConsumer<String> consumer)
+            throws SQLException {
+        if (operation != Operation.INSERT || table.getLocal().hasTriggers()) {
+            return;
+        }
+        Template insert = getStatements(table).getInsert(false);
+        dialect.runInSavepoint(() -> {
+            long mark = dialect.markRowChanges();
+            for (int index = 0; index < rows.size(); index++) {
+                try {
+                    executeRange(session.prepareStatement(insert.sql), insert, rows, index, index + 1, 1);
+                } catch (SQLException e) {
+                    switch (dialect.classifyError(e)) {
+                        case REFUSAL -> consumer.accept(dialect.describeError(e), index);
+                        case CONFLICT -> {}
+                        case STATEMENT, TRANSIENT -> throw e;
+                    }
+                }
+            }
+            if (!dialect.isUnchangedSince(mark)) {
+                session.executeUpdate("ROLLBACK TO _slicerelay");
+            }
+        });
     }
 
     @Override
