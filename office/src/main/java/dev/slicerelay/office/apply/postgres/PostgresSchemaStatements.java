@@ -23,7 +23,8 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public void createTable(Table table) throws SQLException {
         createNamespace(table.namespace());
-        session.executeSql(formatCreateTable(table));
+        // An update that finds space in its page writes no index entry.
+        session.executeSql(formatCreateTable(table) + " WITH (fillfactor = 85)");
     }
 
     /** CREATE SCHEMA IF NOT EXISTS needs a privilege on the database even when the schema exists. */

@@ -1,14 +1,18 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -170,6 +174,25 @@ class PostgresOfficeTest {
         office.deliverChanges("+product|3|c|Corn|null", "+price|1|3|1.25");
 
         assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void readerSeesTheOldRowsDuringALargeDelivery() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        office.setLargeDeliveries(true);
+        office.executeSql("SET lock_timeout = '1s'");
+        List<Message.Chunk> chunks =
+                office.encodeChanges(List.of("+product|2|b|Bean|null", "+price|1|2|1.25", "-product|1"));
+        List<String> observedRows = new ArrayList<>();
+
+        office.deliverChunks(() -> chunks.stream()
+                .peek(_ -> assertThatCode(() -> observedRows.addAll(
+                                office.queryRows("SELECT id, (SELECT count(*) FROM price) FROM product")))
+                        .doesNotThrowAnyException())
+                .iterator());
+
+        assertThat(observedRows).containsExactly("1|0", "1|0", "1|0");
+        assertThat(office.queryRows("SELECT id FROM product")).containsExactly("2");
     }
 
     @Test
