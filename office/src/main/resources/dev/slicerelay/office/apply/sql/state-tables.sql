@@ -19,13 +19,14 @@ CREATE TABLE _slicerelay_exception (
     id INTEGER PRIMARY KEY,
     table_index INTEGER NOT NULL,
     row_key BYTEA NOT NULL,
-    image BYTEA,
     state TEXT NOT NULL,
     reason TEXT NOT NULL,
     blocker TEXT NOT NULL,
     definite BOOLEAN NOT NULL,
     label TEXT NOT NULL,
-    present BOOLEAN NOT NULL
+    present BOOLEAN NOT NULL,
+    -- Last, because SQLite reads all of a large value to reach a later column.
+    image BYTEA
 );
 
 CREATE INDEX _slicerelay_exception_table ON _slicerelay_exception (table_index);
