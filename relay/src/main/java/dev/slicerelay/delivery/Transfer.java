@@ -30,7 +30,7 @@ final class Transfer implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
     private long requiredHorizon;
-    private int reservedBytes;
+    private boolean hasBudgetRequest;
     private boolean throttled;
 
     private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
@@ -144,15 +144,18 @@ final class Transfer implements AutoCloseable {
 
     /** Encodes small rows, or else one large row. Returns no chunk if the {@link LargeRowBudget} is exhausted. */
     List<Chunk> encodeChunks(int maxBytes) {
-        releaseBudget();
+        if (!throttled) {
+            releaseBudget();
+        }
         RowGroup group = readGroup();
         int byteCount =
                 generation.encoder().getLargeRowBytes(group, cursors.getLast().row());
-        throttled = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(byteCount);
+        hasBudgetRequest |= byteCount > 0;
+        throttled = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(this, byteCount);
         if (throttled) {
             return List.of();
         }
-        reservedBytes = byteCount;
+
         return byteCount == 0 ? encodeSmallRows(maxBytes) : List.of(encodeNextChunk(group));
     }
 
@@ -163,9 +166,9 @@ final class Transfer implements AutoCloseable {
 
     /** Records that no link holds the chunks encoded so far. */
     void releaseBudget() {
-        if (reservedBytes > 0) {
-            generation.encoder().getBudget().releaseBytes(reservedBytes);
-            reservedBytes = 0;
+        if (hasBudgetRequest) {
+            generation.encoder().getBudget().releaseBytes(this);
+            hasBudgetRequest = false;
         }
     }
 
