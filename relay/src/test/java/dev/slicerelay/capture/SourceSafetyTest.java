@@ -143,22 +143,22 @@ class SourceSafetyTest {
     }
 
     @Test
-void revertedVirtualExpressionCopiesTheTable() {
-Assumptions.assumeTrue(database.queryLong("SHOW server_version_num") >= 180_000);
-database.execute("ALTER TABLE price ADD gross integer GENERATED ALWAYS AS (amount * 2) VIRTUAL");
-try (TestFeed feed = TestFeed.start(database)) {
-database.execute("""
+    void revertedVirtualExpressionCopiesTheTable() {
+        Assumptions.assumeTrue(database.queryLong("SHOW server_version_num") >= 180_000);
+        database.execute("ALTER TABLE price ADD gross integer GENERATED ALWAYS AS (amount * 2) VIRTUAL");
+        try (TestFeed feed = TestFeed.start(database)) {
+            database.execute("""
 BEGIN;
 ALTER TABLE price ALTER gross SET EXPRESSION AS (amount * 3);
 INSERT INTO price VALUES (2, 10);
 ALTER TABLE price ALTER gross SET EXPRESSION AS (amount * 2);
 COMMIT""");
-feed.assertCopies("price");
-}
-}
+            feed.assertCopies("price");
+        }
+    }
 
-@Test
-void journalIsReclaimedWhileRulesAreInvalid() {
+    @Test
+    void journalIsReclaimedWhileRulesAreInvalid() {
         try (TestFeed feed = new TestFeed(database, Duration.ofSeconds(1))) {
             feed.assertCopies("rebuild");
             Position position = feed.sink.getPosition();

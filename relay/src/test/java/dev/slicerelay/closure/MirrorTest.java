@@ -24,7 +24,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorTest {
     private static final int CUSTOMER = Entity.CUSTOMER.ordinal();
@@ -75,6 +78,30 @@ class MirrorTest {
                                 "no row in the office's slice references address (8)")));
         assertThat(mirror.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0)))
                 .isEqualTo(new RowExplanation(false, List.of("family (0) does not exist at the source")));
+    }
+
+    /** With these counts, the id of the missing product is the first beyond the memory of the loaded ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2048})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void loadsReferenceToMissingParentThatHasReferences(int productCount) {
+        mirror.loadRows(0, List.of(encodeRow(0, 0)));
+        mirror.loadRows(Entity.KIND.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
+        mirror.loadRows(
+                Entity.PRODUCT.ordinal(),
+                IntStream.range(0, productCount)
+                        .mapToObj(id -> encodeRow(id, 0, 0, 0, 0))
+                        .toList());
+        mirror.loadRows(Entity.PRICE_LIST.ordinal(), List.of(encodeRow(0, 0, 0)));
+        mirror.loadRows(Entity.PRICE.ordinal(), List.of(encodeRow(0, 0, 0, productCount, 0)));
+        mirror.loadRows(Entity.ASSIGNMENT.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
+        commitNext(mirror);
+        assertThat(countRows(Entity.PRICE, 0)).isOne();
+        assertThat(countRows(Entity.KIND, 0)).isZero();
+
+        upsertRow(Entity.PRODUCT, productCount, 0, 0, 0);
+        commitNext(mirror);
+        assertThat(countRows(Entity.KIND, 0)).isOne();
     }
 
     @Test
