@@ -53,8 +53,8 @@ final class BulkClosure {
         }
         runTasks(tasks, Runnable::run);
         tables.forEach(this::addMissingValues);
-// The id of a missing parent raises its table's row limit.
-tables.forEach(table -> table.edges.forEach(edge -> edge.reserveRows(table.getRowLimit())));
+        // The id of a missing parent raises its table's row limit.
+        tables.forEach(table -> table.edges.forEach(edge -> edge.reserveRows(table.getRowLimit())));
         runTasks(
                 largestFirst.stream().flatMap(table -> table.edges.stream()).toList(),
                 edge -> edge.linkAllChildren(
