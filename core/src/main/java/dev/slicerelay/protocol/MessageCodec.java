@@ -197,6 +197,7 @@ public final class MessageCodec {
                             value.parkedCount(),
                             value.heldCount(),
                             value.retainedCount(),
+                            value.exceptionTables(),
                             value.auditRequested(),
                             value.error());
                 case ExceptionEntry value ->
@@ -242,6 +243,7 @@ public final class MessageCodec {
                 input.readVarint(),
                 input.readVarint(),
                 input.readVarint(),
+                input.readList(() -> readCount(input)),
                 input.readBoolean(),
                 input.readString());
     }

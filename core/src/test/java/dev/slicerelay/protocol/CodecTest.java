@@ -125,8 +125,8 @@ class CodecTest {
 
     private static List<Message> generateMessages(Random random) {
         Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
-        OfficeReport report =
-                new OfficeReport(position, generateLong(random), 2, 3, 4, random.nextBoolean(), "disk full");
+        OfficeReport report = new OfficeReport(
+                position, generateLong(random), 2, 3, 4, List.of(0, 200), random.nextBoolean(), "disk full");
         ExceptionEntry entry = new ExceptionEntry(
                 "price",
                 List.of("1", "é"),

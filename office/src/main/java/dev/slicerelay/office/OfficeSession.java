@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.protocol.Token;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -44,7 +45,7 @@ public final class OfficeSession implements AutoCloseable {
     private boolean retrying;
     private long nextReportMillis;
     private long nextRetryMillis;
-    private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
+    private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
     /** The inspection executor writes it too. */
     private volatile String error = "";
@@ -283,6 +284,7 @@ public final class OfficeSession implements AutoCloseable {
                 stored.parkedCount(),
                 stored.heldCount(),
                 stored.retainedCount(),
+                stored.exceptionTables(),
                 stored.auditRequested() || inspections.isAuditInterrupted(),
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
     }

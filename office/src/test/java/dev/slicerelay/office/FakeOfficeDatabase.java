@@ -46,7 +46,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
 
     @Override
     public OfficeReport getReport() {
-        return new OfficeReport(position, 0, exceptions.size(), 0, 0, false, "");
+        return new OfficeReport(position, 0, exceptions.size(), 0, 0, List.of(), false, "");
     }
 
     @Override

@@ -218,7 +218,7 @@ final class FeedCursor {
         // The reader of the old state ignores the records of added partitions, which are copied.
         reader.readBatches(connection, List.of(horizon, pinned.getHorizon()), changedTables, batch -> {
             try (StagedRows rows = new StagedRows(context.spillDirectory(), context.cancellationCheck())) {
-                prepareCopier(pinned, batch.unreadableTables()).copySerially(rows);
+                prepareCopier(pinned, batch.unreadableTables()).copyInParallel(rows);
                 adoptDefinition(pinned.getDefinition());
                 beginBatch(batch);
                 batch.unreadableTables().stream().forEach(sink::replaceTable);

@@ -28,9 +28,10 @@ public final class PinnedHorizon {
     private final Connection connection;
     private final LockWatchdog watchdog;
     private final Horizon horizon;
-    private final String lockStatement;
+
     private final CatalogState state;
     private final Definition definition;
+    private String lockStatement;
 
     private PinnedHorizon(Connection connection, LockWatchdog watchdog, Horizon horizon, String lockStatement)
             throws SQLException {
@@ -179,7 +180,8 @@ public final class PinnedHorizon {
                 Sql.getResource(PinnedHorizon.class, "build-leaf-lock-statements.sql"),
                 row -> row.getString(1),
                 (Object) leafIds);
-        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks;" + String.join(";", statements));
+        lockStatement = String.join(";", statements);
+        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks;" + lockStatement);
         String query = Sql.getResource(PinnedHorizon.class, "compute-table-checksum.sql");
         if (!Sql.queryRows(connection, query, row -> row.getLong(1), tableIds, leafIds)
                 .equals(Sql.queryRows(autocommitted, query, row -> row.getLong(1), tableIds, leafIds))) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The rows of a table copy, kept from the sink until the copy is complete. A copy that DDL or a lost connection ends is
- * therefore repeated, whereas an interrupted batch would need a rebuild. Not thread-safe.
+ * therefore repeated, whereas an interrupted batch would need a rebuild. Several threads may add rows.
  */
 final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
     private static final int MAX_HEAP_BYTES = 16 << 20;
@@ -30,7 +30,9 @@ final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
         cancellationCheck.run();
         ByteWriter output = new ByteWriter();
         output.writeList(images, output::writeBytes);
-        blocks.add(new Block(table, storage.writeBytes(output.toByteArray())));
+        synchronized (blocks) {
+            blocks.add(new Block(table, storage.writeBytes(output.toByteArray())));
+        }
     }
 
     void emitRows(ChangeSink sink) {

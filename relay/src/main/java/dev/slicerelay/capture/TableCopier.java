@@ -83,12 +83,6 @@ final class TableCopier {
         }
     }
 
-    /** Copies the scheduled relations on the calling thread. */
-    void copySerially(BlockConsumer consumer) throws SQLException {
-        copyRanges(pinned.getConnection(), consumer);
-        requireUnchangedTypes();
-    }
-
     /** Output functions read the latest enum labels and composite types, whatever the snapshot is. */
     private void requireUnchangedTypes() throws SQLException {
         try (Connection connection = source.getConnection()) {

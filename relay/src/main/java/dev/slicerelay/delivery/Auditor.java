@@ -8,6 +8,7 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +83,13 @@ final class Auditor {
     /** Returns whether an audit found a difference that no reconciliation has repaired yet. */
     boolean isRepairRequired() {
         return unrepairedResult != null;
+    }
+
+    /** Returns the tables in which an audit found a difference that no reconciliation has repaired yet. */
+    BitSet getUnrepairedTables() {
+        return unrepairedResult == null
+                ? new BitSet()
+                : unrepairedResult.differences().getTables();
     }
 
     long getStalledNanos() {

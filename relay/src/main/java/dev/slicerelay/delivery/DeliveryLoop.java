@@ -16,6 +16,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ final class DeliveryLoop {
     private final DeliveryPacer pacer;
     private final Auditor auditor;
     private final long connectionHorizon;
+
+    /** The tables whose exceptions the pending migration discards. Only a comparison finds those rows again. */
+    private final BitSet exceptionTables = new BitSet();
 
     private DeliveryState state = new Idle();
     private long stateEnteredNanos;
@@ -99,8 +103,12 @@ final class DeliveryLoop {
         cursor = position;
         slot = officeSlot;
         migrationPending = needsMigration;
-        // A migration discards the office's exceptions, and only a comparison finds their rows again.
-        positionUsable = isPositionUsable && !(needsMigration && hello.report().countExceptions() > 0);
+        positionUsable = isPositionUsable;
+        if (needsMigration && hello.report().countExceptions() > 0) {
+            hello.report().exceptionTables().stream()
+                    .filter(table -> table < ledger.getSchema().tables().size())
+                    .forEach(exceptionTables::set);
+        }
         awaitWork(inheritedWork, work -> {
             if (!planner.canResume(work, hello)) {
                 work.close();
@@ -159,7 +167,11 @@ final class DeliveryLoop {
         }
         long nowNanos = runtime.getNanos();
         if (isReconciliationRequired()) {
-            beginWork(planner.createReconciliation(position));
+            beginWork(
+                    positionUsable
+                            ? planner.createPartialReconciliation(
+                                    position, exceptionTables, auditor.getUnrepairedTables())
+                            : planner.createReconciliation(position));
         } else if (pacer.getPollDelayNanos(nowNanos) == 0) {
             deliverChanges(nowNanos);
         }
@@ -180,6 +192,7 @@ final class DeliveryLoop {
         }
         if (transfer.isFromInventory()) {
             positionUsable = true;
+            exceptionTables.clear();
             auditor.onReconciled(comparedAllTables);
         }
         migrationPending = false;
@@ -217,7 +230,7 @@ final class DeliveryLoop {
     }
 
     private boolean isReconciliationRequired() {
-        return !positionUsable || auditor.isRepairRequired();
+        return !positionUsable || !exceptionTables.isEmpty() || auditor.isRepairRequired();
     }
 
     /** Polls after {@code delayNanos}, or at the next horizon if that is 0. */

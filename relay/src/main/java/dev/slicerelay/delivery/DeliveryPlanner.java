@@ -5,6 +5,7 @@ import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RecentChanges;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongSupplier;
 
@@ -40,9 +41,16 @@ final class DeliveryPlanner {
         return createReconciliation(from, new BitSet());
     }
 
-    private Work createReconciliation(Position from, BitSet alteredTables) {
+    /** Compares {@code tableSets} and the tables whose layout changed after {@code from}, or all tables if that is none. */
+    Work createPartialReconciliation(Position from, BitSet... tableSets) {
+        BitSet tables = generation.ledger().findAlteredTables(from.horizon());
+        Arrays.stream(tableSets).forEach(tables::or);
+        return createReconciliation(from, tables);
+    }
+
+    private Work createReconciliation(Position from, BitSet comparedTables) {
         return new Work.Comparing(
-                new Reconciliation(generation, officeId, from, idGenerator.getAsLong(), alteredTables));
+                new Reconciliation(generation, officeId, from, idGenerator.getAsLong(), comparedTables));
     }
 
     /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */
@@ -65,7 +73,7 @@ final class DeliveryPlanner {
     Work planCatchUp(Position from, long fromHorizon) {
         Plan plan = generation.ledger().planCatchUp(officeId, fromHorizon, false);
         return plan == null
-                ? createReconciliation(from, generation.ledger().findAlteredTables(fromHorizon))
+                ? createPartialReconciliation(from)
                 : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);
     }
 

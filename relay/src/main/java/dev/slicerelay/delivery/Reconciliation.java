@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Plans a delivery from what an office really holds. One thread uses it at a time, and it outlives a broken connection.
  * It opens its view only with the first answer, so an office that waits for its turn pins nothing.
  *
- * <p>A partial reconciliation compares only the tables whose layout has changed since the office's position, and catches
+ * <p>A partial reconciliation compares only the tables whose content the office's position does not determine, and catches
  * up the others from the log. It becomes a full one if the log cannot give their difference.
  */
 final class Reconciliation implements AutoCloseable {
@@ -22,14 +22,14 @@ final class Reconciliation implements AutoCloseable {
     private final Position from;
     private final long id;
     /** The tables to compare in a partial reconciliation. It is empty in a full one. */
-    private final BitSet alteredTables;
+    private final BitSet comparedTables;
 
     private PlanBuilder builder;
     private @Nullable SliceView view;
     private @Nullable Comparison comparison;
 
-    Reconciliation(Generation generation, String officeId, Position from, long id, BitSet alteredTables) {
-        this.alteredTables = alteredTables;
+    Reconciliation(Generation generation, String officeId, Position from, long id, BitSet comparedTables) {
+        this.comparedTables = comparedTables;
         this.id = id;
         this.generation = generation;
         this.officeId = officeId;
@@ -62,7 +62,7 @@ final class Reconciliation implements AutoCloseable {
         }
         return isPartial()
                 ? new InventoryQuery(
-                        alteredTables.stream()
+                        comparedTables.stream()
                                 .mapToObj(InventoryQuery.Scope::forTable)
                                 .toList(),
                         true)
@@ -70,7 +70,7 @@ final class Reconciliation implements AutoCloseable {
     }
 
     boolean isPartial() {
-        return !alteredTables.isEmpty();
+        return !comparedTables.isEmpty();
     }
 
     /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
@@ -78,11 +78,12 @@ final class Reconciliation implements AutoCloseable {
     Plan processAnswer(byte[] answer) {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
-            if (isPartial() && !generation.ledger().writeCatchUp(view, from.horizon(), alteredTables, false, builder)) {
+            if (isPartial()
+                    && !generation.ledger().writeCatchUp(view, from.horizon(), comparedTables, false, builder)) {
                 close();
                 view = null;
                 builder = generation.ledger().createPlanBuilder();
-                alteredTables.clear();
+                comparedTables.clear();
                 return null;
             }
             comparison = generation.ledger().startComparison(view, getQuery(), builder);

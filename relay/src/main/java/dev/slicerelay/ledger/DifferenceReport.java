@@ -7,6 +7,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.RowImages;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ public final class DifferenceReport implements DifferenceSink {
     private final Schema schema;
     private final RowImages images;
     private final List<Sample> samples = new ArrayList<>();
+    private final BitSet tables = new BitSet();
     private long differenceCount;
 
     /** A differing row, and the operation that would repair it. */
@@ -29,6 +31,11 @@ public final class DifferenceReport implements DifferenceSink {
 
     public long getDifferenceCount() {
         return differenceCount;
+    }
+
+    /** Returns the indexes of the tables that differ. */
+    public BitSet getTables() {
+        return tables;
     }
 
     public List<Sample> getSamples() {
@@ -51,6 +58,7 @@ public final class DifferenceReport implements DifferenceSink {
     }
 
     private void addDifference(int table, Operation operation, Supplier<byte[]> key) {
+        tables.set(table);
         if (differenceCount++ < MAX_SAMPLE_COUNT) {
             Table definition = schema.getTable(table);
             samples.add(

@@ -43,7 +43,7 @@ public final class FakeRelay implements RelayOperations {
         sessions = List.of(new SessionStatus(
                 "1",
                 SessionStatus.Phase.LIVE,
-                new OfficeReport(position, rowCount, 0, 0, 0, false, error),
+                new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, error),
                 position,
                 0,
                 0,

@@ -118,7 +118,7 @@ final class ModelOfficeDatabase implements OfficeDatabase {
 
     @Override
     public OfficeReport getReport() {
-        return new OfficeReport(state.position(), state.rows().size(), 0, 0, 0, isAuditRequested, "");
+        return new OfficeReport(state.position(), state.rows().size(), 0, 0, 0, List.of(), isAuditRequested, "");
     }
 
     @Override

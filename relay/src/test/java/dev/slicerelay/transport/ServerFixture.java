@@ -35,7 +35,7 @@ final class ServerFixture implements AutoCloseable {
     static final int READY_MILLIS = 1_000;
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final int TIMEOUT_MILLIS = Math.toIntExact(TIMEOUT.toMillis());
-    static final OfficeReport REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
+    static final OfficeReport REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
     static final Table OFFICES = new Table(
             1,
             "public",

@@ -16,6 +16,7 @@ import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Seeded random answers to inventory queries, which are the only row data that a relay decodes from an office. */
 class MalformedInventoryTest {
     private static final int TIMEOUT_MILLIS = 60_000;
-    private static final OfficeReport EMPTY_REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, false, "");
+    private static final OfficeReport EMPTY_REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();

@@ -48,7 +48,7 @@ final class ChecksumDatabase implements OfficeDatabase {
 
     @Override
     public OfficeReport getReport() {
-        return new OfficeReport(position, rowCount, 0, 0, 0, false, "");
+        return new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, "");
     }
 
     @Override

@@ -103,6 +103,10 @@ final class DatabaseWriter implements AutoCloseable {
         return pending.getCommittedCount(exceptionState);
     }
 
+    List<Integer> listExceptionTables() {
+        return pending.listTables();
+    }
+
     long getExceptionWriteCount() {
         return stateTables.getExceptionWriteCount();
     }
@@ -283,7 +287,7 @@ final class DatabaseWriter implements AutoCloseable {
         }
         migration.finishTables();
         saveExceptions(work, bound, applier.getWriter());
-        boolean needsRecount = !sameSchema || migration.hasRestoredObjects();
+        boolean needsRecount = migration.mayHaveChangedRowCount();
         long rowCount = needsRecount ? migration.countRows() : 0;
         commitWork(
                 work,

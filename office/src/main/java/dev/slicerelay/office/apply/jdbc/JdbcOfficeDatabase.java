@@ -54,6 +54,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     current.getExceptionCount(State.PARKED),
                     current.getExceptionCount(State.HELD),
                     current.getExceptionCount(State.RETAINED),
+                    current.listExceptionTables(),
                     drift.isAuditRequested(),
                     deliveryError);
         });

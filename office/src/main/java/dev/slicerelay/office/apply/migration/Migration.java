@@ -49,6 +49,7 @@ public final class Migration {
     private final List<String> problems = new ArrayList<>();
     private boolean restoredObjects;
     private boolean changedCatalog;
+    private boolean keptAllRows;
 
     public Migration(Dialect dialect, @Nullable Schema stored, Schema schema) {
         this.dialect = dialect;
@@ -62,6 +63,11 @@ public final class Migration {
     /** Returns whether a table or column of the stored schema was missing, so that its values are missing now. */
     public boolean hasRestoredObjects() {
         return restoredObjects;
+    }
+
+    /** Returns whether {@link #prepareTables} has created, adopted, emptied, restored or removed a table. */
+    public boolean mayHaveChangedRowCount() {
+        return restoredObjects || !keptAllRows;
     }
 
     public boolean hasChangedCatalog() {
@@ -89,6 +95,9 @@ public final class Migration {
             restoredObjects |= hasStoredLayout(schema.getTable(table))
                     && (mapping == null || mapping.columns().stream().anyMatch(column -> column.previous() == null));
         }
+        keptAllRows = createdTables.isEmpty()
+                && schemaMapping.listRemovedTables().isEmpty()
+                && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
         if (stored != null && !stored.equals(schema)) {
             objects.dropObsoleteObjects(findLocalTables(catalog, stored.tables()));
             removeTables(

@@ -19,6 +19,7 @@ import dev.slicerelay.protocol.RowBlock;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -162,7 +163,13 @@ final class SqliteRowStatements implements RowStatements {
     public void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException {
         RowDecoder decoder = codec.createDecoder(
                 schema, table, BoundTable.listIndexes(schema.getTable(table).columns()));
-        session.scanRows(sql, result -> consumer.accept(decoder.mapRow(result)));
+        try (Statement statement = session.getConnection().createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            RowDecoder.ValueSource values = codec.createValueSource(result);
+            while (result.next()) {
+                consumer.accept(decoder.decodeValues(values));
+            }
+        }
     }
 
     private void admitWrites(RowBatch rows) throws SQLException {

@@ -6,6 +6,7 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import java.math.BigDecimal;
@@ -178,11 +179,15 @@ final class SqliteValueCodec extends ValueCodec {
     /** Equals {@link ResultSet#getObject}, which is several times slower because it wraps each text in a direct buffer. */
     @Override
     public @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
-        int index = resultColumn - 1;
+        return createValueSource(result).getValue(resultColumn - 1);
+    }
+
+    /** Returns a reader of the current row of {@code result}, which must not be used once that is closed. */
+    RowDecoder.ValueSource createValueSource(ResultSet result) throws SQLException {
         CoreStatement query = (CoreStatement) result.getStatement();
         DB database = query.getDatabase();
         long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
-        return switch (database.column_type(statement, index)) {
+        return index -> switch (database.column_type(statement, index)) {
             case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
             case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
             case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);

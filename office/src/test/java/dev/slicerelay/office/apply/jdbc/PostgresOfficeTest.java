@@ -206,6 +206,6 @@ class PostgresOfficeTest {
         office.deliverChanges("+product|2|b|Bean|null");
 
         assertThat(office.getDatabase().getReport())
-                .isEqualTo(new OfficeReport(new Position(7, 2, 0), 2, 0, 0, 0, true, ""));
+                .isEqualTo(new OfficeReport(new Position(7, 2, 0), 2, 0, 0, 0, List.of(), true, ""));
     }
 }
