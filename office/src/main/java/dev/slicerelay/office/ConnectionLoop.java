@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class ConnectionLoop {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLoop.class);
 
+    /** The consecutive failures, about 15 s of retries, up to which an unavailable relay causes no warning. */
+    private static final int ROUTINE_REJECTION_COUNT = 10;
+
     private static final long MAX_SILENCE_MILLIS = 15_000;
     private static final long INITIAL_BACKOFF_MILLIS = 100;
     private static final long MAX_BACKOFF_MILLIS = 4_000;
@@ -94,7 +97,7 @@ final class ConnectionLoop {
             if (e.getReason() == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
                 throw e;
             }
-            if (e.getReason() == Message.Rejection.Reason.UNAVAILABLE && failureCount == 0) {
+            if (e.getReason() == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT) {
                 // This is routine: a shutdown, or a change of the rules or the schema.
                 LOG.info("Relay {} ended the session, will reconnect: {}", relay, e.getMessage());
             } else {

@@ -66,10 +66,12 @@ final class InspectionManager {
     /** Opens the inspection whose first query is {@code request}. No other may be open. */
     void openInspection(Message.InventoryRequest request, Schema schema, RelayLink link) {
         lastInspectionId = request.inspectionId();
-        mayAwaitRepair = true;
+
         // A comparison that continues from an earlier connection misses the edits made since it began.
         boolean isContinued = request.query().scopes().stream().anyMatch(scope -> scope.splitBits() != 0);
         boolean isPartial = request.query().scopes().size() < schema.tables().size();
+        // A partial inspection clears no audit request.
+        mayAwaitRepair |= !isPartial;
         auditInterrupted = isContinued || (auditInterrupted && isPartial);
         inspectedForMigration = !schema.equals(database.getSchema());
         inspector = new Inspector(request.inspectionId(), schema, database, spool.createSpillBuffer(), executor, link);

@@ -79,6 +79,7 @@ final class Reconciliation implements AutoCloseable {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
             if (isPartial()
+                    && !generation.ledger().writeRecentChanges(view, from.horizon(), comparedTables, builder)
                     && !generation.ledger().writeCatchUp(view, from.horizon(), comparedTables, false, builder)) {
                 close();
                 view = null;

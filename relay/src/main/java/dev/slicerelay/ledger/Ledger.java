@@ -6,6 +6,7 @@ import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
@@ -260,7 +261,7 @@ public final class Ledger {
 
     public Plan planRecentChanges(RecentChanges changes) {
         try (PlanBuilder builder = createPlanBuilder()) {
-            changes.writeDifference(builder);
+            changes.writeDifference(builder::changeRow);
             return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());
         }
     }
@@ -290,6 +291,40 @@ public final class Ledger {
             SliceView view, long fromHorizon, BitSet skippedTables, boolean resendRegained, DifferenceSink sink) {
         awaitLog();
         return new CatchUp(view, fromHorizon, skippedTables, sink).writeDifference(log, resendRegained);
+    }
+
+    /**
+     * As {@link #writeCatchUp}, from the batches in memory and so without a scan. {@code skippedTables} must include the
+     * altered tables. Writes nothing if it returns false.
+     */
+    public boolean writeRecentChanges(SliceView view, long fromHorizon, BitSet skippedTables, DifferenceSink sink) {
+        BatchWindow.Pin pin = window.pinHorizon(fromHorizon);
+        if (pin == null) {
+            return false;
+        }
+        try (RecentChanges changes =
+                new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
+            if (!changes.isMergeable()) {
+                return false;
+            }
+            // The sink gets no old address, because a plan for the view does not keep those readable.
+            changes.writeDifference((table, row, oldAddress, newAddress) -> {
+                if (skippedTables.get(table) || oldAddress == newAddress) {
+                    return;
+                }
+                if (oldAddress == RowImages.ABSENT) {
+                    sink.insertRow(table, row, newAddress);
+                } else if (newAddress == RowImages.ABSENT) {
+                    sink.deleteKey(
+                            table,
+                            RowWriter.extractKey(
+                                    schema.getTable(table), getImages().readImage(oldAddress)));
+                } else {
+                    sink.updateRow(table, row, RowImages.ABSENT, newAddress);
+                }
+            });
+            return true;
+        }
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -21,10 +21,14 @@ public final class RecentChanges implements AutoCloseable {
     private boolean officeToggled;
 
     RecentChanges(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
+        this(pin, slot, findEndHorizon(pin, slot, minEndHorizon, largeEntryCount));
+    }
+
+    RecentChanges(BatchWindow.Pin pin, int slot, long endHorizon) {
         this.pin = pin;
         this.slot = slot;
         Batch last = pin.getBatch();
-        long endHorizon = findEndHorizon(minEndHorizon, largeEntryCount);
+
         for (Batch batch = last.getNext();
                 batch != null && batch.getPosition().horizon() <= endHorizon;
                 batch = batch.getNext()) {
@@ -47,7 +51,7 @@ public final class RecentChanges implements AutoCloseable {
      * Ends the range with its last large batch, if any. Offices plan at different times, and merging each one's later batches
      * would give them different versions of the same rows, and therefore different chunks.
      */
-    private long findEndHorizon(long minEndHorizon, int largeEntryCount) {
+    private static long findEndHorizon(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
         long endHorizon = Long.MAX_VALUE;
         for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
             if (batch.getPosition().horizon() >= minEndHorizon
@@ -84,7 +88,7 @@ public final class RecentChanges implements AutoCloseable {
      * Writes the net change: each row's first old version against its last new one. Only the smaller batches go through a
      * map. The largest is streamed, so a reassignment costs one pass and yields the same row groups for every office.
      */
-    void writeDifference(PlanBuilder plan) {
+    void writeDifference(ChangeIndex.RowChangeConsumer consumer) {
         Long2ObjectOpenHashMap<NetChange> merged = new Long2ObjectOpenHashMap<>();
         for (int index = 0; index < batches.size(); index++) {
             boolean afterLargest = index > largestIndex;
@@ -100,7 +104,7 @@ public final class RecentChanges implements AutoCloseable {
         if (!batches.isEmpty()) {
             batches.get(largestIndex).getIndex().scanChanges(slot, (table, row, oldAddress, newAddress) -> {
                 NetChange change = merged.remove(packRow(table, row));
-                plan.changeRow(
+                consumer.accept(
                         table,
                         row,
                         change == null || change.startsAfterLargest ? oldAddress : change.oldAddress,
@@ -111,7 +115,7 @@ public final class RecentChanges implements AutoCloseable {
         Arrays.sort(remaining);
         for (long packed : remaining) {
             NetChange change = merged.get(packed);
-            plan.changeRow((int) (packed >>> 32), (int) packed, change.oldAddress, change.newAddress);
+            consumer.accept((int) (packed >>> 32), (int) packed, change.oldAddress, change.newAddress);
         }
     }
 
