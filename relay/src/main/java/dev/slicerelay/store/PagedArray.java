@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class PagedArray {
 
     /** Copies {@code count} ints, which must be reserved, from {@code fromIndex} to the start of {@code target}. */
     public void copyInts(long fromIndex, int count, int[] target) {
+        Objects.checkFromIndexSize(fromIndex, count, capacity / Integer.BYTES);
         int copiedCount = 0;
         while (copiedCount < count) {
             long offset = (fromIndex + copiedCount) * Integer.BYTES;
