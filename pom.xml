@@ -209,6 +209,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <slicerelay.launcher>${maven.multiModuleProjectDirectory}/bin/slicerelay</slicerelay.launcher>
+            <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
         </configuration>
       </plugin>
