@@ -32,4 +32,4 @@ measured with the office processes stopped. The floor itself is above the 10 s t
 same relays, the move is 2.8 times faster, so the relays are not the limit.
 
 **Relay memory.** G1 grew to 6 GB of mostly garbage. Limiting the young generation helped little. A fixed marking threshold and
-tighter free ratios gave 4.0 GB against 4.9 GB in one comparison, and were not adopted.
+tighter free ratios gave 4.0 GB against 4.9 GB in one comparison, and were not adopted then; see [relay-memory.md](relay-memory.md).

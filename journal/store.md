@@ -53,7 +53,9 @@ Memory is the store's, after the build, without the Java heap and the page cache
 a row, and nine with 5,000 offices. The build includes generating the rows. Opening read from a warm page cache. The
 membership log of a move takes another 0.4 to 1.3 s on its own thread.
 
-## What limits it now
+## What limited this version
+
+[parallel-closure.md](parallel-closure.md) continues from here, and corrects the guess about the rate of misses.
 
 - The build misses 2 million rows/s. Appending images holds one lock, and `Stage.loadSets` and the creation of multisets
   run on one thread. A segment for each loading thread, and `GroupEvaluator` for the load, are the next steps.
