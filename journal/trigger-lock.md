@@ -36,4 +36,4 @@ runs at once on 8 cores did not reproduce the failure (at most 2.1 s). Six at on
 | Before | 47 | 31.6 s | 6 | 70 |
 | After | 51 | 8.5 s | 0 | 0 |
 
-So the new retry schedule alone was enough there. `TriggerLockTest` covers the longer attempts.
+All three runs of the old version failed, and all three of the new one passed. The new retry schedule alone was enough there. `TriggerLockTest` covers the longer attempts.

@@ -55,7 +55,7 @@ final class TableCopier {
         }
         List<Relation> relations = Sql.queryRows(
                 pinned.getConnection(),
-                "SELECT id, id::regclass::text, pg_relation_size(id) / current_setting('block_size')::integer FROM unnest(?::oid[]) id",
+                Sql.getResource(TableCopier.class, "read-page-counts.sql"),
                 row -> new Relation(row.getLong(1), row.getString(2), row.getLong(3)),
                 (Object) leafIds.stream().mapToLong(Long::longValue).toArray());
         for (Relation relation : relations) {
@@ -152,8 +152,7 @@ final class TableCopier {
 
     private void copyRanges(Connection connection, BlockConsumer consumer) throws SQLException {
         try {
-            Sql.executeScript(
-                    connection, "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0");
+            Sql.executeScript(connection, Sql.getResource(TableCopier.class, "copy-settings.sql"));
             for (PageRange range = ranges.poll(); range != null; range = ranges.poll()) {
                 copyRange(connection, range, consumer);
             }
@@ -186,7 +185,11 @@ final class TableCopier {
         }
         buffer.flushBlock();
         // A table lock does not prevent renaming the table's schema, after which the name may denote another table.
-        if (!Sql.queryRows(connection, "SELECT ?::regclass::oid", row -> row.getLong(1), relation.sqlName())
+        if (!Sql.queryRows(
+                        connection,
+                        Sql.getResource(TableCopier.class, "resolve-relation.sql"),
+                        row -> row.getLong(1),
+                        relation.sqlName())
                 .contains(relation.id())) {
             throw Retries.createConflict("the schema of table " + relation.sqlName() + " was renamed during its copy");
         }

@@ -54,7 +54,7 @@ public final class TokenStore {
     /** Creates a token for each row of {@code offices}. Existing tokens stay valid. */
     public List<Token> createAllTokens(Table offices) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            String sql = formatQuery(connection, offices, "SELECT o.%1$I::text FROM %2$I.%3$I o ORDER BY o.%1$I");
+            String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "list-office-ids.sql"));
             return insertTokens(connection, Sql.queryRows(connection, sql, row -> row.getString(1)));
         }
     }
@@ -113,7 +113,7 @@ public final class TokenStore {
     /** Compares in the key's type, so that {@code 007} finds office 7. */
     private static Optional<String> findOfficeId(Connection connection, Table offices, String officeId)
             throws SQLException {
-        String sql = formatQuery(connection, offices, "SELECT o.%1$I::text FROM %2$I.%3$I o WHERE o.%1$I = ?");
+        String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "find-office-id.sql"));
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             statement.setObject(1, officeId, Types.OTHER);
             try (ResultSet rows = statement.executeQuery()) {
@@ -131,7 +131,7 @@ public final class TokenStore {
     private static String formatQuery(Connection connection, Table offices, String template) throws SQLException {
         return Sql.queryRows(
                         connection,
-                        "SELECT format(?, ?::text, ?::text, ?::text)",
+                        Sql.getResource(TokenStore.class, "format-office-query.sql"),
                         row -> row.getString(1),
                         template,
                         offices.getColumns(offices.keyColumns()).getFirst().name(),
