@@ -57,3 +57,35 @@ By reading:
 - `money` is formatted under `lc_monetary = C`, so SQLite shows two decimals whatever the source's currency has.
 - Renaming an object changes the text of a `regclass` or `regrole` value with no record. `init` now refuses such a column or array. It was later extended to domains, ranges and composite types that contain one, at any depth.
 - The store, the closure, the office's migrations and most commands were not read.
+
+## Second review: speed work, and definition changes without a rebuild
+
+Another model with no prior knowledge read the code that followed: definition changes, reconciliation, row stubs, both office
+dialects, load permits, the source's state tables and row-level security, journal reads, and the parallel store and closure.
+It also reread the manual's new caveats.
+
+| Assumption | What happened | Fix |
+|---|---|---|
+| A bound table's column types are current. | Binary COPY names no types. After a local `ALTER COLUMN` from `bigint` to `double precision`, a running PostgreSQL office stored 7 as 3.5e-323 in 1,000 rows. | One query before each binary COPY locks the table and checks its types. Otherwise the chunk is sent as text. |
+| A load's row limits are final once its rows are indexed. | A dangling reference adds an id to the parent's table. With an empty parent table the build never ended, and with 2,048 rows it failed. The simulation hung on it. | The arrays are reserved again. |
+| Equal virtual expressions mean equal values (PostgreSQL 18). | After `SET EXPRESSION`, an insert and the reverse `SET EXPRESSION` between two horizons, the relay kept 30 where the source had 20. | The fingerprint has the expression's object id, which each change replaces. |
+| A migration is followed by a comparison. | A rename no longer is. A table or column dropped in a PostgreSQL office came back empty, and no audit was requested. | Restoring an object of unchanged layout requests one. |
+| A stalled permit holder delays others for 10 s at most. | Each new waiter restarted the timeout of the others. Another user's lock file was also used (found by reading). | Only a successful wait restarts it, and a file of another owner is ignored. |
+| Transfers take turns at the large-row budget. | A holder released and reserved in one call, while others polled every 20 ms, so long transfers could starve a live delivery. Found by reading. | Requests are granted in order. |
+| An embedding application keeps the declared SQLite driver. | Dependency management can substitute one with the WAL-reset bug, and only the manual warned against that. Found by reading. | A version below 3.51.3 is refused. |
+| The protocol is unchanged. | InventoryRequest had a new field under version 1. | Version 2. |
+
+The closure's property test has tables too small to reach any parallel path. With every threshold temporarily lowered (one
+row per thread, tasks of 2 to 13 rows), 1,000 further seeds passed.
+
+Found right by reading: an office whose position lies inside a jump over two cancelling changes is reconciled, because the
+log records the gap; sessions of an old schema cannot read a later batch; the owner of the trigger functions bypasses the
+journal's row-level security; a stub is always alone in its chunk; no `NativeStatement` outlives one call.
+
+Open:
+
+- After `init`, `pg_dump` by a role with only `pg_read_all_data` fails without `--enable-row-security`. `init` names such roles.
+- A running PostgreSQL office does not rebind after a local change of a column type outside the keys. A narrower type can
+  round values instead of parking them, until the office restarts. Found by reading.
+- Slow links that hold the whole large-row budget still delay other offices' large rows, for one row each.
+- A permit holder keeps its permit while it waits for chunks.

@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.module.ModuleDescriptor;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteJDBCLoader;
 
 /** A SQLite file, and the lock that keeps a second office process from using it. */
 public final class SqliteBackend implements Backend {
@@ -28,6 +30,7 @@ public final class SqliteBackend implements Backend {
     private static final int WRITER_CACHE_KIB = 1024;
 
     private static final int READER_CACHE_KIB = 256;
+    private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.51.3");
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -38,6 +41,7 @@ public final class SqliteBackend implements Backend {
     private final FileChannel lockChannel;
 
     public SqliteBackend(Path path) {
+        requireSafeDriver(SQLiteJDBCLoader.getVersion());
         try {
             Path directory = requireNonNull(path.toAbsolutePath().getParent());
             if (Files.isDirectory(path)) {
@@ -50,6 +54,16 @@ public final class SqliteBackend implements Backend {
             lockChannel = acquireLock(file);
         } catch (IOException e) {
             throw new ConfigurationException("cannot open office database " + path + ": " + e, e);
+        }
+    }
+
+    /** An embedding application's dependency management may replace the driver. {@link WalCheckpointer} would expose its WAL-reset bug. */
+    static void requireSafeDriver(String version) {
+        if (version.matches("[0-9.]+")
+                && ModuleDescriptor.Version.parse(version).compareTo(MIN_DRIVER_VERSION) < 0) {
+            throw new ConfigurationException(
+                    "sqlite-jdbc " + version + " can corrupt a database during a concurrent checkpoint; use version "
+                            + MIN_DRIVER_VERSION + " or later");
         }
     }
 
