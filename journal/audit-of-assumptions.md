@@ -67,6 +67,7 @@ It also reread the manual's new caveats.
 | Assumption | What happened | Fix |
 |---|---|---|
 | A bound table's column types are current. | Binary COPY names no types. After a local `ALTER COLUMN` from `bigint` to `double precision`, a running PostgreSQL office stored 7 as 3.5e-323 in 1,000 rows. | One query before each binary COPY locks the table and checks its types. Otherwise the chunk is sent as text. |
+| Only constraints make a binding obsolete. | After a local change to `numeric(10,0)`, a running PostgreSQL office stored 1.25 as 1 instead of parking it. | The catalog version includes the file nodes of the replicated tables. Its cost was not measured. |
 | A load's row limits are final once its rows are indexed. | A dangling reference adds an id to the parent's table. With an empty parent table the build never ended, and with 2,048 rows it failed. The simulation hung on it. | The arrays are reserved again. |
 | Equal virtual expressions mean equal values (PostgreSQL 18). | After `SET EXPRESSION`, an insert and the reverse `SET EXPRESSION` between two horizons, the relay kept 30 where the source had 20. | The fingerprint has the expression's object id, which each change replaces. |
 | A migration is followed by a comparison. | A rename no longer is. A table or column dropped in a PostgreSQL office came back empty, and no audit was requested. | Restoring an object of unchanged layout requests one. |
@@ -85,7 +86,5 @@ journal's row-level security; a stub is always alone in its chunk; no `NativeSta
 Open:
 
 - After `init`, `pg_dump` by a role with only `pg_read_all_data` fails without `--enable-row-security`. `init` names such roles.
-- A running PostgreSQL office does not rebind after a local change of a column type outside the keys. A narrower type can
-  round values instead of parking them, until the office restarts. Found by reading.
 - Slow links that hold the whole large-row budget still delay other offices' large rows, for one row each.
 - A permit holder keeps its permit while it waits for chunks.

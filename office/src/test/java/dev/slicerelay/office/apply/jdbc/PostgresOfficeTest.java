@@ -58,6 +58,17 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void parksValueThatALocallyNarrowedColumnWouldRound() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        office.deliverChanges();
+        office.executeSql("ALTER TABLE price ALTER amount TYPE numeric(10,0)");
+        office.deliverChanges("+price|1|1|1.25");
+
+        assertThat(office.queryRows("SELECT amount FROM price")).isEmpty();
+        assertThat(office.listExceptions()).containsExactly("PARKED price|1");
+    }
+
+    @Test
     void reportsCycleUntilOneKeyIsDeferrable() throws SQLException {
         office.executeSql(
                 "CREATE TABLE store (id bigint PRIMARY KEY, name text, manager_id bigint)",

@@ -1,6 +1,8 @@
--- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, and
--- whether any constraint is deferred only on request.
-SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0), bool_or(condeferrable AND NOT condeferred)
+-- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, or a
+-- replicated table is rewritten, as for a narrower column type; and whether any constraint is deferred only on request.
+SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
+        + (SELECT coalesce(sum(pg_relation_filenode(tgrelid)::bigint), 0) FROM pg_trigger WHERE tgname = '_slicerelay_notify'),
+    bool_or(condeferrable AND NOT condeferred)
 FROM pg_constraint
 WHERE oid >= 16384 AND (contype IN ('f', 'p') OR condeferrable)
     AND connamespace <> ALL (ARRAY(SELECT oid FROM pg_namespace WHERE oid >= 16384 AND pg_is_other_temp_schema(oid)))
