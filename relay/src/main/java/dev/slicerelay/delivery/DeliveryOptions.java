@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The timing and size limits of sessions.
  *
- * @param deliveryInterval the time between consecutive deliveries to a busy office, which bounds its commit rate
+ * @param deliveryInterval the least time between two deliveries to an office, which bounds its commit rate
  * @param positionInterval how often an office that no change concerns commits its position, so that any relay can continue
  *     from its recent batches
  * @param silenceTimeout how long an office may send nothing

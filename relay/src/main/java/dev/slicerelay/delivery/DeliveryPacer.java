@@ -5,18 +5,16 @@ final class DeliveryPacer {
     /** The interval between deliveries follows this multiple of the last one's duration, up to this multiple of its minimum. */
     private static final int PACING_FACTOR = 3;
 
-    /** The timed polls of all offices fall on this many ticks per delivery interval, so one wake-up of a thread serves many. */
-    private static final int TICKS_PER_INTERVAL = 4;
+    /** How often in one delivery interval the ledger is polled while its horizons change nothing for the office. */
+    private static final int EMPTY_POLLS_PER_INTERVAL = 4;
 
     private final long deliveryIntervalNanos;
-    private final long tickNanos;
     private final long positionIntervalNanos;
     private long nextPollNanos;
     private long lastDeliveryNanos;
 
     DeliveryPacer(DeliveryOptions options, long nowNanos) {
         deliveryIntervalNanos = options.deliveryInterval().toNanos();
-        tickNanos = Math.max(1, deliveryIntervalNanos / TICKS_PER_INTERVAL);
         positionIntervalNanos = options.positionInterval().toNanos();
         nextPollNanos = nowNanos;
         lastDeliveryNanos = nowNanos;
@@ -34,7 +32,7 @@ final class DeliveryPacer {
 
     /** Records a poll that found new horizons without a change for the office. */
     void onEmptyPoll(long nowNanos) {
-        nextPollNanos = roundDownToTick(nowNanos + tickNanos);
+        nextPollNanos = nowNanos + deliveryIntervalNanos / EMPTY_POLLS_PER_INTERVAL;
     }
 
     void onDeliveryBegun(long nowNanos) {
@@ -44,12 +42,8 @@ final class DeliveryPacer {
     /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. */
     void onDeliveryAcknowledged(long nowNanos) {
         long durationNanos = nowNanos - lastDeliveryNanos;
-        nextPollNanos = roundDownToTick(lastDeliveryNanos
+        nextPollNanos = lastDeliveryNanos
                 + Math.clamp(
-                        PACING_FACTOR * durationNanos, deliveryIntervalNanos, PACING_FACTOR * deliveryIntervalNanos));
-    }
-
-    private long roundDownToTick(long timeNanos) {
-        return timeNanos - Math.floorMod(timeNanos, tickNanos);
+                        PACING_FACTOR * durationNanos, deliveryIntervalNanos, PACING_FACTOR * deliveryIntervalNanos);
     }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class DeliveryPacerTest {
     private static final long INTERVAL_NANOS =
             DeliveryOptions.DEFAULT.deliveryInterval().toNanos();
-    /** The clock overflows after this time, as {@link System#nanoTime} may. */
+    /** The clock overflows during each test, as {@link System#nanoTime} may. */
     private static final long START_NANOS = Long.MAX_VALUE - 1;
 
     private final DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, START_NANOS);
@@ -22,22 +22,6 @@ class DeliveryPacerTest {
         assertThat(computeIntervalAfter(0)).isEqualTo(INTERVAL_NANOS);
         assertThat(computeIntervalAfter(INTERVAL_NANOS / 2)).isEqualTo(3 * INTERVAL_NANOS / 2);
         assertThat(computeIntervalAfter(2 * INTERVAL_NANOS)).isEqualTo(3 * INTERVAL_NANOS);
-    }
-
-    @Test
-    void deliveriesBegunWithinOneTickAreDueTogether() {
-        for (long beginNanos : new long[] {0, 1, INTERVAL_NANOS / 4 - 1}) {
-            pacer.onDeliveryBegun(beginNanos);
-            pacer.onDeliveryAcknowledged(beginNanos);
-            assertThat(beginNanos + pacer.getPollDelayNanos(beginNanos)).isEqualTo(INTERVAL_NANOS);
-        }
-    }
-
-    @Test
-    void intervalSpansClockOverflow() {
-        pacer.onDeliveryBegun(START_NANOS);
-        pacer.onDeliveryAcknowledged(START_NANOS);
-        assertThat(pacer.getPollDelayNanos(START_NANOS)).isBetween(INTERVAL_NANOS * 3 / 4, INTERVAL_NANOS);
     }
 
     @Test
@@ -56,8 +40,8 @@ class DeliveryPacerTest {
     }
 
     private long computeIntervalAfter(long durationNanos) {
-        pacer.onDeliveryBegun(0);
-        pacer.onDeliveryAcknowledged(durationNanos);
-        return durationNanos + pacer.getPollDelayNanos(durationNanos);
+        pacer.onDeliveryBegun(START_NANOS);
+        pacer.onDeliveryAcknowledged(START_NANOS + durationNanos);
+        return durationNanos + pacer.getPollDelayNanos(START_NANOS + durationNanos);
     }
 }
