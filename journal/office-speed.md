@@ -1,5 +1,7 @@
 # Making the SQLite office fast
 
+[large-deliveries.md](large-deliveries.md) continues this entry, and revises its permits, checkpoint delay and statement size.
+
 ## Problem
 
 In a reassignment each gaining office inserts about 540,000 rows: 300,000 prices and 240,000 products, with four foreign key indexes. Prices arrive in id order, and their products in random order. The first correct version took 19 s of CPU for that and passed 8.7 GB to `pwrite`, for under 100 MB of data. With hundreds of offices on a machine, small live deliveries alone also saturated the disk.
