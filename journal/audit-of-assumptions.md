@@ -49,11 +49,9 @@ By reading:
 
 ## Open
 
-- A row above 128 MiB stops the offices that should hold it. Parking it needs a protocol message without the value.
 - Under frequent DDL that leaves the definition unchanged, one statement eventually waits for most of a copy.
 - Untranslatable text in an excluded column costs a rebuild for each write.
-- Batch sizes are estimates. About 1,000 rows of several megabytes each can still exhaust an office's heap, if they
-  directly follow small rows or are all retained.
+- Batch sizes were estimates, and a row above 128 MiB stopped its offices. Both were [fixed later](large-rows.md).
 - `money` is formatted under `lc_monetary = C`, so SQLite shows two decimals whatever the source's currency has.
 - Renaming an object changes the text of a `regclass` or `regrole` value with no record. `init` now refuses such a column or array. It was later extended to domains, ranges and composite types that contain one, at any depth.
 - The store, the closure, the office's migrations and most commands were not read.
