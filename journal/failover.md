@@ -27,3 +27,14 @@ Now an office needs two such heartbeats, stays while chunks arrive, and asks in 
 | No packets between the relay and the source | 3.90, 3.94, 3.87 | 22 |
 
 The largest delivery after a fault had 146 rows of a 1,000-row slice, so none was a snapshot. `verify` found every office exact at the end.
+
+## A cut-off relay on one busy machine
+
+`tools/benchmark single-host --rows 5000000 --offices 30 --gainers 20 --losers 4 --moves 1 --scenarios relay-cut` took 6.4 to 10.1 s. The offices' logs showed timeouts on the dead relay before their moves, for two reasons:
+
+- The scenario restarts the offices, so they were being audited. An audit counted as resumable work, which gives the old relay another attempt. Only a reconciliation or a transfer counts now.
+- One probe tried the other relays and then the silent one. If the others were unready for a moment, the next probe waited for that timeout, and its own was doubled. The silent relay now has a separate probe schedule, and the timeout of its extra attempt follows the duration of the successful one.
+
+The changes were not measured separately. With both, three runs took 3.2, 3.7 and 4.0 s; a kill took 0.4, 0.5 and 1.3 s, and a pause 2.2 to 2.3 s. The cut is slower than the pause because it comes 5 s after the load starts on new processes, when the slowest office was still 3.4 s behind.
+
+Separately, up to half of the offices that started together on one machine lost their first connection before Welcome. The relay's 10 s limit on the handshake is the probable cause, and is now 30 s.

@@ -69,3 +69,5 @@ Updates carry whole rows, and the office writes only the changed columns, so a l
 - **Snapshots.** One million rows load at about 190,000 rows/s, and 13.5 million at 107,000, against a target of 250,000. The profile of a 12-million-row load: index builds 36%, SQLite's inserts 24%, encoding 15%, binding 11%. With a 20 MiB heap that load peaked at 87 MiB resident. Keys in random order, such as UUIDs, load at 65,000 to 75,000 rows/s; sorting them in a staging table is untried.
 - **The move is bound by SQLite's own CPU time.** Writing B-tree pages and WAL frames from Java might take a fifth of it, by estimate. It was rejected: it would be a second storage engine that bypasses SQLite's locks, in a file with local data that cannot be replaced.
 - **Refusals are slow in bulk.** A 540,000-row delivery with 300,000 refusals takes 32 s, a retry pass 16 s, and applying them after the fix 29 s, in a 24 MiB heap. See [the later work](postgres-office.md#refusals-in-bulk).
+
+[live-deliveries.md](live-deliveries.md) continues the work on small deliveries, and changes the checkpoint sizes.
