@@ -44,6 +44,22 @@ The same command on 5dfdbd4, after the office's pacing and journal changes:
 | Central cores at the peer's rate | 4.53 / 4.63 / 4.17 | 1.25 / 1.31 / 1.27 | 1.32 / 1.39 / 1.39 |
 | p99 lag at the peer's rate, ms | 540 / 281 / 568 | 184 / 184 / 194 | 266 / 228 / 446 |
 
+The same command on 52241d7, after the work on [PostgreSQL offices](postgres-office.md). Seeds 2 and 3 ran on slower machines.
+Every run verified 52 offices.
+
+| | Logical replication | SQLite offices | PostgreSQL offices |
+|---|---|---|---|
+| Move, s | 32.3 / 40.1 / 39.8 | 5.6 / 8.3 / 8.6 | 22.1 / 28.2 / 28.4 |
+| Sustainable changes/s | 4,757 / 3,364 / 3,364 | 26,909 / 22,627 / 11,314 | 22,627 / 16,000 / 11,314 |
+| Central cores at the peer's rate | 4.46 / 4.45 / 4.42 | 1.18 / 1.18 / 1.30 | 1.14 / 1.24 / 1.24 |
+| p99 lag at the peer's rate, ms | 289 / 481 / 255 | 182 / 182 / 186 | 185 / 188 / 198 |
+
+- The move takes 5.7 to 5.9 cores in SQLite offices, or 4.4 to 4.7 in the PostgreSQL server and 1.2 in its offices.
+- The source alone uses 0.73 to 0.85 cores, and a tenth of the peer's CPU is 0.45.
+- The p99 lag is mostly the 160 ms between deliveries, so its ratio depends on the peer's result.
+- At each rate that failed with SQLite offices, the writers fell behind, and the source wrote only 25 to 36 MiB/s. With seed 3 that
+  happened already at 13,454 changes/s. The cause was not profiled.
+
 ## What limited each figure in the first rounds
 
 - **The move** is bound by office CPU: SQLite offices use 5.8 to 6.1 of the 8 cores during it, and the relay 0.7 to 0.9.

@@ -85,6 +85,9 @@ and do not exclude a loss for integer keys.
 
 ## What limits it now
 
+In the full comparison, the move took 22.1 s on A and 28.2 s on B, where the floor is 21 s. That is 1.4 to 1.5 times faster than the
+peer, so the ratio did not improve. The sustainable rate was 4.8 times the peer's on both, and 3.4 times on a third machine.
+
 - **The move** is index maintenance and WAL. The server uses 4.7 cores, of which live traffic needs about one. The largest symbols
   are `_bt_compare` (5–6% of the machine), the kernel's page allocation (4–6%), buffer lookups (3%) and WAL insertion with its locks.
 - **The rate** is bound by the machine's CPU. At 19,027/s the office server takes 3.0 cores, the source 2.1, offices 1.2 and the relay
