@@ -50,6 +50,8 @@ public final class ChangeFeed implements AutoCloseable {
     private String lastFailure = "";
     private String lastBlockedReason = "";
     private int copyFailureCount;
+    private long reachedHorizon;
+    private long lastFailureHorizon;
 
     /**
      * The settings of a feed.
@@ -134,6 +136,7 @@ public final class ChangeFeed implements AutoCloseable {
             cursor = null;
             maintainer.beginRebuild(connection);
             cursor = FeedCursor.rebuildSink(context);
+            reachedHorizon = cursor.getHorizonNumber();
             // The first checkpoint is at this horizon or a later one, and may take long to write.
             maintainer.setDurableHorizon(cursor.getHorizonNumber());
         }
@@ -153,6 +156,7 @@ public final class ChangeFeed implements AutoCloseable {
             while (poll.epoch() != verifiedEpoch || current.getHorizonNumber() < poll.latestHorizon()) {
                 maintainer.beginRead(current.getHorizonNumber());
                 current.advanceSink(connection);
+                reachedHorizon = current.getHorizonNumber();
                 if (current.needsRebuild()) {
                     return;
                 }
@@ -184,14 +188,16 @@ public final class ChangeFeed implements AutoCloseable {
                                 ? ""
                                 : ": " + failure.getCause().getMessage());
         boolean repeated = message.equals(lastFailure);
+        boolean hasAdvanced = reachedHorizon != lastFailureHorizon;
         lastFailure = message;
+        lastFailureHorizon = reachedHorizon;
         if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
             if (!repeated) {
                 LOG.warn("Reconnecting to the source: {}", message);
             }
             return RECONNECT_DELAY;
         }
-        if (!repeated && failure instanceof SQLException error && Retries.isLostRace(error)) {
+        if ((!repeated || hasAdvanced) && failure instanceof SQLException error && Retries.isLostRace(error)) {
             LOG.info("Retrying, because {}", message);
             return RECONNECT_DELAY;
         }

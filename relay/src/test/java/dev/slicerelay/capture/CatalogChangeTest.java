@@ -8,7 +8,10 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -207,6 +210,31 @@ class CatalogChangeTest {
         database.execute("ALTER TYPE size ADD ATTRIBUTE unit regtype");
         assertThat(feed.awaitBlockedReason()).contains("product", "has the column size of type public.size");
         assertChange("ALTER TYPE size DROP ATTRIBUTE unit", "product");
+    }
+
+    @Test
+    void lostRacesAroundCompleteCopyDoNotBlock() {
+        Queue<String> labels = new ArrayDeque<>(List.of("'low' TO 'basic'"));
+        AtomicBoolean isSecondChangePending = new AtomicBoolean(true);
+        AtomicBoolean wasBlocked = new AtomicBoolean();
+        feed.stopFeed();
+        feed.sink.setRowHook(() -> {
+            if (!labels.isEmpty()) {
+                database.execute("ALTER TYPE grade RENAME VALUE " + labels.remove());
+            }
+        });
+        feed.sink.setCommitHook(() -> {
+            wasBlocked.compareAndSet(false, feed.sink.getBlockedReason() != null);
+            if (isSecondChangePending.getAndSet(false)) {
+                database.execute("ALTER TABLE price ALTER id TYPE integer");
+                labels.add("'basic' TO 'plain'");
+            }
+        });
+        database.execute("ALTER TABLE price ALTER id TYPE bigint");
+        feed.resumeFeed();
+
+        feed.assertCopies("rebuild", "rebuild", "rebuild", "rebuild");
+        assertThat(wasBlocked).isFalse();
     }
 
     @Test
