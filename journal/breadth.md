@@ -43,8 +43,9 @@ Three runs of each combination, spread over four such machines:
 | 2 million, composite, SQLite | 2.0–2.2 | 15.5–19.0 | 7.5–9.2 | 1.1 | 9.0–11.2 | 1.3–1.4 | 13.6–16.6 | 11.3–13.3 | 26.0–32.4 |
 | 2 million, composite, PostgreSQL | 2.1–2.2 | 28.1–30.4 | 18.0–20.7 | 1.2 | 10.2–10.9 | 1.4–1.7 | 17.2–19.9 | 11.2–12.3 | 29.2–34.3 |
 
-## Not fixed
+## Left for later
 
 A reconciliation of a 2% difference takes up to twice as long as a snapshot on loopback. Each round of the comparison scans
 the whole table at both ends, and a large table needs four rounds. Keeping row hashes between rounds would remove two of the
-scans. A rule change is a rebuild and such a reconciliation, and is now the slowest operation.
+scans. A rule change is a rebuild and such a reconciliation, and is now the slowest operation. [reconciliation.md](reconciliation.md) and
+[definition-changes.md](definition-changes.md) continue from here.

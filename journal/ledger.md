@@ -35,3 +35,4 @@ The starting design recopies one table after a schema change. A new foreign key 
 graph, and migrating that graph in place would be a second closure algorithm that runs rarely and is tested least. A relay
 instead rebuilds, and offices reconcile, which reuses two paths that every test exercises and still sends each office
 only the difference. The price is a pause in deliveries for one cold build, at each migration of a captured table.
+[definition-changes.md](definition-changes.md) later limited that to changes of the key graph.

@@ -20,7 +20,7 @@ mvn -pl relay -am test -Dtest='SimulationTest#promises*' -Dsimulation.firstSeed=
 ```
 
 Models replace the source and its feed, the office database, the choice of relay and the transport. Refused rows, the
-streaming apply, TLS and column changes are therefore not covered. Tasks run to their end, so races inside a task are not
+streaming apply and TLS are therefore not covered. Tasks run to their end, so races inside a task are not
 covered either; `ConcurrentCatchUpTest` uses real threads for the most important one.
 
 ## Bugs
