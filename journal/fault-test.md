@@ -43,6 +43,22 @@ Four earlier runs had 403 faults, 9,505 states, none wrong, and a slowest conver
 
 After the last fix (5dfdbd4), each of the five scenarios ran twice with `--faults 110`. All ten runs passed: 1,424 faults, 149 schema and rule changes, 25,371 states, none wrong, and a slowest convergence of 24.8 s.
 
+On 52241d7, after the [trigger lock](trigger-lock.md) fix, eight runs with `--faults 110`, four at a time on each 8-core machine, all passed:
+
+| Scenario | PostgreSQL | Faults | Schema and rule changes | States checked, none wrong | Slowest convergence |
+|---|---|---|---|---|---|
+| `wholesale` | 15 | 111 | 16 | 1,895 | 56.5 s |
+| `depots` | 15 | 112 | 27 | 1,265 | 16.5 s |
+| `clinics` | 15 | 110 | 23 | 1,566 | 46.9 s |
+| `freight` | 15 | 112 | 21 | 2,190 | 25.8 s |
+| `factories` | 15 | 110 | 23 | 1,400 | 24.6 s |
+| `depots` | 18 | 111 | 27 | 1,378 | 17.9 s |
+| `clinics` | 18 | 111 | 19 | 2,149 | 29.5 s |
+| `factories` | 18 | 112 | 24 | 1,551 | 22.1 s |
+
+Two came close to the limit of 60 s. In both, all three relays had just been restarted, and on the overloaded machine the first
+took 17 to 26 s of that time to listen. Each seed was then run alone on a machine, and converged within 8.0 and 7.7 s.
+
 ## What the tests found
 
 No wrong row. The rule against unexplained warnings found three wrong reports, all fixed:
