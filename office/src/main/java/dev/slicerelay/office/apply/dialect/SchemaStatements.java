@@ -36,6 +36,9 @@ public abstract class SchemaStatements {
 
     public abstract String formatConversion(String columnName, Column to);
 
+    /** Precedes all DDL of a transaction that calls {@link #retypeColumn}. */
+    public void prepareRetype() throws SQLException {}
+
     public abstract void retypeColumn(TableName table, Column column, String expression) throws SQLException;
 
     public abstract void dropPrimaryKey(TableName table) throws SQLException;

@@ -98,6 +98,11 @@ public final class Migration {
         keptAllRows = createdTables.isEmpty()
                 && schemaMapping.listRemovedTables().isEmpty()
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
+        if (mappings.stream()
+                .flatMap(mapping -> mapping.columns().stream())
+                .anyMatch(SchemaMapping.ColumnMapping::retyped)) {
+            statements.prepareRetype();
+        }
         if (stored != null && !stored.equals(schema)) {
             objects.dropObsoleteObjects(findLocalTables(catalog, stored.tables()));
             removeTables(

@@ -60,11 +60,15 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public void prepareRetype() throws SQLException {
+        new TableRewrite(dialect).awaitOlderSnapshots();
+    }
+
+    @Override
     public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
-        alterTable(
-                table,
-                "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
-                        + expression);
+        String action = "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
+                + expression;
+        new TableRewrite(dialect).runAlteration(table, () -> alterTable(table, action));
         // A prepared statement fails once its result type has changed.
         session.executeSql("DEALLOCATE ALL");
     }

@@ -1,0 +1,85 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What open transactions and local objects observe when a column's new type makes PostgreSQL rewrite its table. */
+class PostgresRetypeTest {
+    private static final String PART = "part: id integer; item_id integer > item.id";
+    private static final String JOIN_QUERY =
+            "SELECT part.id, item.id, quantity FROM part FULL JOIN item ON item.id = item_id ORDER BY 1";
+
+    private TestOffice office;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(TestOffice.Engine.POSTGRES, directory);
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity integer", PART));
+        office.deliverChanges("+item|1|10", "+part|1|1");
+    }
+
+    @AfterEach
+    void closeOffice() throws SQLException {
+        office.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"item: id integer; quantity bigint", "item: id bigint; quantity text"})
+    void keepsRowsVisibleToOpenTransaction(String item) throws SQLException {
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+        office.setSchema(TestSchemas.parseSchema(item, PART));
+        office.reconcileRows("item|1|11", "item|2|20", "part|1|1", "part|2|2");
+
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
+        office.executeSql("COMMIT");
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|11", "2|2|20");
+    }
+
+    @Test
+    void waitsForTransactionThatPrecedesLastDelivery() throws SQLException {
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        String processId = office.queryRows("SELECT pg_backend_pid()").getFirst();
+        office.deliverChanges("-part|1", "-item|1");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        assertThatThrownBy(() -> office.reconcileRows("item|2|20")).hasMessageContaining("process " + processId);
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
+        office.executeSql("COMMIT");
+        assertThat(office.reconcileRows("item|2|20")).isEqualTo(1);
+    }
+
+    @Test
+    void keepsLocalObjectsAndFiresNoTrigger() throws SQLException {
+        office.executeSql(
+                "ALTER TABLE item ADD shelf text, ADD serial integer GENERATED ALWAYS AS IDENTITY",
+                "ALTER TABLE item ADD doubled integer GENERATED ALWAYS AS (id * 2) STORED",
+                "UPDATE item SET shelf = 'a\tb'",
+                "ALTER TABLE item ADD CHECK (shelf = '?') NOT VALID",
+                "CREATE TABLE note (item_id integer CONSTRAINT \"Local key\" REFERENCES item ON DELETE CASCADE)",
+                "COMMENT ON CONSTRAINT \"Local key\" ON note IS 'it''s local'",
+                "INSERT INTO note VALUES (1)");
+        office.addRefusal("item", "INSERT", "true");
+        String objectsQuery = """
+                SELECT conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')
+                FROM pg_constraint WHERE 'item'::regclass IN (conrelid, confrelid)
+                UNION SELECT tgname, tgrelid::text, tgenabled::text FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1, 2""";
+        List<String> objects = office.queryRows(objectsQuery);
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        assertThat(office.reconcileRows("item|1|10", "part|1|1")).isZero();
+        assertThat(office.queryRows("SELECT * FROM item, note")).containsExactly("1|10|a\tb|1|2|1");
+        office.executeSql("COMMIT");
+        assertThat(office.queryRows(objectsQuery)).isEqualTo(objects);
+    }
+}
