@@ -116,7 +116,7 @@ public final class StateTables {
 
     /** Stores {@code schema} and deletes the exceptions, whose images follow the previous one. */
     public void replaceSchema(Schema schema) throws SQLException {
-        session.executeSql("DELETE FROM _slicerelay_exception");
+        exceptionWriteCount += session.executeUpdate("DELETE FROM _slicerelay_exception");
         session.executeSql("DELETE FROM _slicerelay_schema");
         session.executeUpdate("INSERT INTO _slicerelay_schema VALUES (?, ?)", 1, SchemaCodec.encodeSchema(schema));
     }

@@ -91,6 +91,18 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void changesExceptionVersionWhenMigrationClearsLastException() throws SQLException {
+        office.addRefusal("item", "INSERT", "new.code = 'bad'");
+        office.deliverChanges("+item|3|bad|Corn");
+        long version = office.getDatabase().getExceptionVersion();
+        selectSchema("item: id integer; code text unique", PART);
+        office.deliverChanges();
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.getDatabase().getExceptionVersion()).isNotEqualTo(version);
+    }
+
+    @Test
     void movesKeyToExistingColumn() throws SQLException {
         addLocalColumn();
         selectSchema("item: id integer unique; code text key; name text", PART);
