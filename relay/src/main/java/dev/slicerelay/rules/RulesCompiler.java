@@ -126,11 +126,15 @@ public final class RulesCompiler {
 
             if (!resolver.followsBindings()) {
                 // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
+                String probe = "SELECT FROM " + Statements.quoteIdentifier(table.namespace()) + "."
+                        + Statements.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql()
+                        + " LIMIT 0";
+                // The lock ends in the same round trip, so that a paused client cannot block DDL.
                 Sql.executeScript(
                         connection,
-                        "SELECT FROM " + Statements.quoteIdentifier(table.namespace()) + "."
-                                + Statements.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql()
-                                + " LIMIT 0");
+                        connection.getAutoCommit()
+                                ? probe
+                                : "SAVEPOINT probe;" + probe + "; ROLLBACK TO probe; RELEASE probe");
             }
             return new Rule.Filter(
                     parser.formatSql(), parser.formatSql() + operands + compiler.getEnumOrders(), predicate);
