@@ -1,11 +1,14 @@
 package dev.slicerelay.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.rules.RulesPlan.OfficePlan;
 import dev.slicerelay.rules.RulesPlan.RowCounts;
 import dev.slicerelay.rules.RulesPlan.TablePlan;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -64,6 +67,41 @@ final class PlannerTest {
                         List.of("salary")));
         assertThat(plan.offices().getFirst().tables())
                 .containsExactly(new RowCounts("employee", 3, 1, 3), new RowCounts("note", 0, 0, 1));
+    }
+
+    @Test
+    void releasesTableLockAfterCheckingPredicate() throws SQLException {
+        try (Connection connection = fixture.getSource().openConnection()) {
+            connection.setAutoCommit(false);
+            RulesCompiler.rebind(
+                    connection, RulesFixture.parseRules("- {table: employee, all_offices: true, where: id = 6}"), null);
+
+            assertThatCode(() -> fixture.executeScript("DO 'BEGIN LOCK employee NOWAIT; END'"))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void doesNotRescanNewRowsOfUnderestimatedTable() throws SQLException {
+        fixture.executeScript("""
+                CREATE TABLE visit (id int PRIMARY KEY, branch_id int, kind int, state int) WITH (autovacuum_enabled = off);
+                INSERT INTO visit SELECT generate_series(1, 5000), 1, 0, 0
+                """);
+        Definition definition = fixture.compileRules(
+                        "- {table: visit, office_column: branch_id, where: kind = 0 AND state = 0}")
+                .definition();
+        try (Connection connection = fixture.getSource().openConnection()) {
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            connection.setAutoCommit(false);
+            try (SliceQuery slice = SliceQuery.evaluate(connection, definition, "1")) {
+                assertThat(slice.getRowCount(definition.rules().getFirst().table()))
+                        .isEqualTo(5000);
+                String query = "SELECT sum(pg_stat_get_xact_blocks_fetched(relid)) FROM pg_stat_xact_user_tables";
+                assertThat(Sql.queryRows(connection, query, row -> row.getLong(1))
+                                .getFirst())
+                        .isLessThan(30_000);
+            }
+        }
     }
 
     @Test
