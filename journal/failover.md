@@ -37,4 +37,14 @@ The largest delivery after a fault had 146 rows of a 1,000-row slice, so none wa
 
 The changes were not measured separately. With both, three runs took 3.2, 3.7 and 4.0 s; a kill took 0.4, 0.5 and 1.3 s, and a pause 2.2 to 2.3 s. The cut is slower than the pause because it comes 5 s after the load starts on new processes, when the slowest office was still 3.4 s behind.
 
+Later runs, on 52241d7, missed the target. Recovery in seconds, with the same sizes:
+
+| `--scenarios` | Cut | Kill | Pause | Highest lag 4 s before the fault |
+|---|---|---|---|---|
+| `relay-cut,relay-kill,relay-pause` | 6.1, 7.2, 5.3, 7.0 | 5.2, 4.2, 1.2, 3.7 | 2.5, 2.4, 2.4, 2.2 | cut 9.2–10.9, kill 3.5–8.5, pause 0.2 |
+| `relay-kill` | | 0.4, 0.6, 0.6 | | 0.2–0.4 |
+| `relay-cut --seconds 180`, which cuts after 30 s of load | 2.2, 2.4, 2.2 | | | 0.2 in the one run examined |
+
+`relay-cut` restarts all 30 offices and one relay, before the fault and again after it. Restarted offices compile their code, are audited, and check each row until the audit ends. In one sampled run the 8 cores then had no idle time for over 30 s, with up to 87 runnable threads, and the fault fell into that period. After the 5.2 s kill, the offices had reconnected within 2 s. The limit is therefore the cost of restarting offices under peak load. Why these runs were slower than the three above is not known; the two commits were not run alternately.
+
 Separately, up to half of the offices that started together on one machine lost their first connection before Welcome. The relay's 10 s limit on the handshake is the probable cause, and is now 30 s.
