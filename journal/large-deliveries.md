@@ -130,8 +130,8 @@ and counting 5%, decoding 3%. A second thread for decoding could not gain more t
 | `dark-office`, 10 Mbit/s | 26.4 and 28.0 s | 88 |
 | `snapshot`, 12.8 million rows | 287,000, 211,000 and 179,000 rows/s | 97, 93, 94 |
 
-**The snapshot meets its target on one machine of three.** It is bound by one core in SQLite, and the slower two ran while their
-hosts were probably busy. The first had a lower compile threshold than offices have now, and the second
+**The snapshot misses its target.** Three later runs gave 212,000, 208,000 and 180,000 rows/s. It is bound by one core in SQLite,
+and only one machine ever exceeded 250,000. The first run in the table had a lower compile threshold than offices have now, and the second
 `-XX:TrimNativeHeapInterval=5000`, which was not adopted. SQLite maps 4 MiB of WAL index for each GB in a transaction, so a
 snapshot much larger than this one will exceed 96 MiB.
 
