@@ -67,3 +67,44 @@ of about 80 ms, 2% loss and faults on two relays: a rebuild took 10 s there, aga
 
 Readers' errors were all ignored; a corrupt SQLite file now fails the run. These gaps remain: convergence during a run
 trusts the product's `wait`, and the oracle ignores trailing zeros in `text` that looks like a decimal.
+
+## Second audit, after the speed work
+
+Another auditor read the checker, saw it report each kind of planted damage, and repeated the first run's faults. Two
+more runs added an eleventh writer that changes the schema or the rules about every 3 s. It adds, drops, renames, swaps
+and retypes columns, retypes a key, renames an excluded column and reuses its name, and changes predicates, exclusions
+and selectors. The vector clock names the schema of each snapshot and bounds its version of the rules. One PostgreSQL
+reader locked its tables first. The other did not, and compared only the six permanent columns.
+
+| Commit | Schema changes | Rule changes | Transactions | States checked | Wrong | Slowest convergence |
+|---|---|---|---|---|---|---|
+| 52241d7 | 0 | 1 | 438,029 | 4,912 | 0 | 5.4 s |
+| With the first fix below | 57 | 19 | 402,099 | 2,423 | 0 | 5.5 s |
+| 0328d85, with all four | 62 | 14 | 389,035 | 2,221 | 0 | 3.4 s |
+
+Scripts also checked the manual's statements on single machines without load: schema changes, excluded columns, rows of 8
+to 129 MiB, full office disks, locks, backups, row-level security and PostgreSQL offices. They found four bugs. Each fix has a test.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| P1: after a retype, an open `REPEATABLE READ` transaction at a PostgreSQL office saw 30 invoices and none of their accounts. | A table rewrite is not MVCC-safe. | Wait for snapshots that precede the last delivery, then reload the rewritten rows with `COPY FREEZE`. |
+| P5: `parked list` kept an oversized row after its column was excluded. | A migration deleted the exceptions without changing their version. | Count those deletes. |
+| A paused `plan` blocked DDL, and the writers behind it, until the test's timeout of 8 s. | The predicate check kept its lock, outside the watchdog. | Release it in the same round trip. |
+| `plan` had not ended after 230 s on 2 million new rows. | With outdated statistics, a nested loop rescanned the table that it was inserting into. | Sort before inserting: 37 ms instead of 866 ms for 10,000 rows, in one noisy run. |
+
+Two other fixes for the rewrite were considered and not built. Locking every table fails because a blocked reader already
+has its snapshot. Replacing the column shows that reader NULL, and loses the column's local indexes and constraints.
+
+One run was discarded because the source crashed repeatedly. The cause was the auditor's own trigger: in PostgreSQL 15.18,
+`jsonb_populate_record` builds corrupt rows after `ALTER TABLE` in the same transaction, in a database without slicerelay too.
+
+Open:
+
+- A PostgreSQL transaction that spans a migration sees NULL in added columns. A retyped table that is published, or that
+  another role's table references, still appears empty to it. Readers that lock their tables first avoid both.
+- The reload also locks the tables at the other end of each foreign key, which makes a deadlock with a reader more likely.
+  Deadlocks with migrations aborted five reads in the two runs.
+- Each schema change ends the session, and the office then tries unreachable relays for up to 6 s each. With two relays cut
+  off and frequent changes, deliveries paused for 29 s although the third was reachable. With round trips of 80 ms and 2% loss,
+  relays did not keep up with the changes, and deliveries paused for 44 s.
+- Network traffic was again not inspected, and only PostgreSQL 15 was used.
