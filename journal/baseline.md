@@ -33,3 +33,24 @@ Command: `tools/benchmark single-host --moves 1`. Machine: a virtual machine wit
 |---|---|---|
 | `3acf283` | 48 load clients instead of 200; the harness was patched because that commit has no readiness endpoint | Verified. 48.8 s, floor 30.0 s, peak p99 5.9 s. The source's commits were so slow that the clients achieved only 8,590 changes/s at peak and 3,206 during the move, so this is an easier workload and not a result. |
 | `19bce54` | three moves | Did not finish within the machine's 15-minute limit. |
+
+## `d00adc4` against the baseline
+
+`tools/benchmark single-host --moves 1 --scenarios reassignment --no-floor`, each commit with its own harness, alternately on one machine of the size above. **`d00adc4` has only two runs**, because the time allowed for the comparison ended before its third. Each run verified 55 to 60 offices, and all were exact. Values are in run order.
+
+| | Baseline | `d00adc4` |
+|---|---|---|
+| Reassignment time | 68.6, 42.1, 65.1 s | 41.7, 42.2 s |
+| Last losing office | 46.5, 38.2, 33.7 s | 9.8, 11.0 s |
+| Uninvolved offices' p99 | 57.0, 38.1, 57.8 s | 6.4, 5.0 s |
+| Median gainer's first message | 2.0, 1.2, 1.1 s | 1.4, 2.0 s |
+| Changes/s achieved during the move, of 12,000 | 8,423, 6,730, 6,443 | 4,944, 8,142 |
+| Offices' CPU during the move, core-seconds | 1,430, 990, 1,260 | 960, 870 |
+| Offices' writes during the move | 48, 49, 47 GiB | 29, 29 GiB |
+| Their rate | 722, 1,182, 746 MiB/s | 711, 700 MiB/s |
+| Highest resident size of a relay | 9.7, 8.2, 9.1 GiB | 7.2, 6.8 GiB |
+| Warnings in the logs | 74, 0, 64 | 2, 31 |
+
+The median is 35% lower, but the baseline's best run equals it, so these runs alone do not establish a gain in the main number. Nor is it better than the 38.9 to 42.9 s that `8016c48` records, from another machine of this size. The gains for losing and uninvolved offices lie well outside the baseline's range.
+
+The shared disk seems to be the limit: four runs wrote at 700 to 750 MiB/s, and the baseline's fast run at 1,182. `d00adc4` writes 40% less. The warnings that were read, the first two of each run, were read timeouts while an office connected to a relay.
