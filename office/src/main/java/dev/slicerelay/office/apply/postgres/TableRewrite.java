@@ -16,8 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a table's rows visible to open transactions when ALTER TABLE rewrites it.
@@ -27,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * correct for snapshots taken since the last delivery, and {@link #awaitOlderSnapshots} excludes the others.
  */
 final class TableRewrite {
-    private static final Logger LOG = LoggerFactory.getLogger(TableRewrite.class);
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
     private static final String FILE_NODE_QUERY = "SELECT relfilenode FROM pg_class WHERE oid = ?::regclass";
 
@@ -59,24 +56,25 @@ final class TableRewrite {
         }
     }
 
-    /** Runs {@code alteration}, and reloads {@code table} if that has rewritten it. */
+    /** Runs {@code alteration}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
     void runAlteration(TableName table, SqlSession.SqlAction alteration) throws SQLException {
         long fileNode = session.queryLong(FILE_NODE_QUERY, table.toSql());
         alteration.run();
-        // Subscribers would receive the TRUNCATE, and their foreign keys could reject it.
-        if (session.queryLong(FILE_NODE_QUERY, table.toSql()) == fileNode
-                || session.hasRows(
-                        "SELECT 1 FROM pg_publication_tables WHERE schemaname = ? AND tablename = ?",
-                        table.namespace(),
-                        table.name())) {
+        if (session.queryLong(FILE_NODE_QUERY, table.toSql()) == fileNode) {
             return;
+        }
+        // Subscribers would receive the TRUNCATE, and their foreign keys could reject it.
+        if (session.hasRows(
+                "SELECT 1 FROM pg_publication_tables WHERE schemaname = ? AND tablename = ?",
+                table.namespace(),
+                table.name())) {
+            throw new SQLException("a column type of table " + table
+                    + " cannot change until the table is removed from its publications");
         }
         SQLException error = dialect.runInSavepoint(() -> freezeRows(table.toSql()));
         if (error != null) {
-            LOG.warn(
-                    "Table {} appears empty to REPEATABLE READ transactions that are open now, because it cannot be reloaded: {}",
-                    table,
-                    dialect.describeError(error));
+            throw new SQLException("a column type of table " + table
+                    + " cannot change until the office can reload the table: " + dialect.describeError(error));
         }
     }
 

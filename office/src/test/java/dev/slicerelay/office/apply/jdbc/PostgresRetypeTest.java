@@ -59,6 +59,20 @@ class PostgresRetypeTest {
     }
 
     @Test
+    void refusesToRewritePublishedTable() throws SQLException {
+        office.executeSql("CREATE PUBLICATION items FOR TABLE item");
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        assertThatThrownBy(() -> office.reconcileRows("item|1|11", "part|1|1"))
+                .hasMessageContainingAll("item", "publications");
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
+        office.executeSql("COMMIT", "DROP PUBLICATION items");
+        office.reconcileRows("item|1|11", "part|1|1");
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|11");
+    }
+
+    @Test
     void keepsLocalObjectsAndFiresNoTrigger() throws SQLException {
         office.executeSql(
                 "ALTER TABLE item ADD shelf text, ADD serial integer GENERATED ALWAYS AS IDENTITY",
