@@ -67,6 +67,19 @@ machine's CPU is saturated throughout: about 0.3 core-seconds an office for the 
 `product`. An empty migration of 66 empty tables costs 0.2 to 0.3 of those. Both builds
 already omit the count of every table's rows that each migration used to make; that was not timed alone.
 
+On the wide fleet at 52241d7, with 1,500 offices and 50 million rows, the highest lag was 12.8 s for the column in `customer`,
+5.5 s for its rename, and 209 and 282 s in two runs for a column in `product`. All verified offices were exact, but that is far
+beyond P3's 60 s. The limit there is the relays, in two ways:
+
+- **The first relay to finish its copy takes most offices.** In the second run the three relays used 0.5, 0.8 and 3.3 cores, and
+  the offices 8 of their 192. An office that waits for its comparison does not return to its preferred relay.
+- **A relay scans the table once for each office**, on three threads. In a profile of the same scan during audits, 37% of the
+  relay's samples were in `SetStore.containsOffice`, since nearly every product has its own set.
+
+Retrying the same relay for some seconds would spread the offices, but a relay that shuts down gives the same rejection, so it
+needs a new reason in the protocol. One scan that computes the digests of all waiting offices would remove the second limit.
+Neither was built.
+
 ## Not done
 
 - A relay that was stopped during the change rebuilds, because its checkpoint has the old definition's id and not the definition.

@@ -59,12 +59,12 @@ Not adopted:
 
 ## Open findings
 
-- OfficeSession also schedules retries, computes the backoff after failed deliveries and tracks inspections, and its
-  connection state is nullable fields. It needs the same split as DeliveryLoop.
+- OfficeSession also schedules retries, and its connection state is nullable fields. Its inspections and its backoff have
+  since moved to their own classes.
 - `FeedCursor.Context` and `ConnectionHandler.Services` are records of collaborators that their users reach through.
 - DatabaseWriter combines transactions, migration and retries.
 - `demo` is in the `bench` module, so the distribution contains the benchmarks and the testkit.
-- `Blockage`, the benchmark's `dark-office` and the soak's "plateau" are not technical terms.
+- The benchmark's `dark-office` is not a technical term.
 - The benchmark commands repeat some option declarations.
 - SQL, HTML and the Windows launcher have no formatter or linter.
 - A relay's main thread takes 2 to 3 s of CPU to start, which is now the largest single cost of the system tests. The

@@ -48,3 +48,6 @@ Later runs, on 52241d7, missed the target. Recovery in seconds, with the same si
 `relay-cut` restarts all 30 offices and one relay, before the fault and again after it. Restarted offices compile their code, are audited, and check each row until the audit ends. In one sampled run the 8 cores then had no idle time for over 30 s, with up to 87 runnable threads, and the fault fell into that period. After the 5.2 s kill, the offices had reconnected within 2 s. The limit is therefore the cost of restarting offices under peak load. Why these runs were slower than the three above is not known; the two commits were not run alternately.
 
 Separately, up to half of the offices that started together on one machine lost their first connection before Welcome. The relay's 10 s limit on the handshake is the probable cause, and is now 30 s.
+
+To test for a regression, `--scenarios relay-cut` then ran once for 90d4440 and once for 0328d85 on each of three machines: 2.7 and
+3.3 s, 4.7 and 8.2 s, 7.3 and 4.3 s. The spread within each commit is larger than any difference between them.

@@ -33,3 +33,33 @@ same relays, the move is 2.8 times faster, so the relays are not the limit.
 
 **Relay memory.** G1 grew to 6 GB of mostly garbage. Limiting the young generation helped little. A fixed marking threshold and
 tighter free ratios gave 4.0 GB against 4.9 GB in one comparison, and were not adopted then; see [relay-memory.md](relay-memory.md).
+
+## After the work on large and live deliveries
+
+See [large-deliveries.md](large-deliveries.md), [live-deliveries.md](live-deliveries.md) and
+[parallel-closure.md](parallel-closure.md). Rows with the same letter ran on the same machines, in this order and not alternately.
+The floor's own loop became faster after c8ba460.
+
+| Commit | Machines | Move, s | Floor | Last loser | Median first message | Worst uninvolved p99 | Peak p99 | Office cores at peak |
+|---|---|---|---|---|---|---|---|---|
+| 8016c48 | A, 8 | 47.0, 35.2, 39.3 | 16.7 | 19.5, 17.9, 16.8 | 1.2, 1.0, 1.0 | 22.8, 3.8, 19.1 | 390 ms | 29 |
+| c8ba460 | A, 8 | 30.7, 24.4, 25.1 | 17.4 | 10.7, 8.8, 9.7 | 2.5, 1.6, 1.6 | 1.6, 1.5, 1.1 | 425 ms | 18 |
+| 0328d85 | A, 8 | 24.2, 19.5, 24.4 | 14.0 | 6.3, 5.0, 6.3 | 0.8, 0.7, 0.7 | 1.4, 2.8, 2.2 | 208 ms | 21 |
+| 52241d7 | B, 8 | 21.4, 23.7, 32.0 | 11.8 | 6.6, 6.1, 7.3 | 1.0, 0.6, 0.6 | 2.6, 1.5, 2.9 | 239 ms | 21 |
+| 52241d7, 10 Mbit/s | B, 8 | 22.8, 23.9, 22.2 | 13.1 | 5.0, 5.2, 6.4 | 1.0, 0.6, 0.5 | 1.2, 0.8, 1.3 | 234 ms | 19 |
+| fb2371b | C, 24 | 12.6, 10.2, 10.2 | 10.1 | 5.1, 4.1, 4.4 | 1.0, 0.5, 0.6 | 1.2, 1.0, 1.0 | 198 ms | 19 |
+| 52241d7 | C, 24 | 13.2, 11.3, 12.0 | 10.2 | 5.7, 4.0, 4.4 | 1.0, 0.6, 0.8 | 1.1, 1.5, 1.1 | 208 ms | 24 |
+
+The run of fb2371b verified 16 offices, and the others 55 or more.
+
+- **The stage times found a regression that the total hid.** c8ba460 was faster overall, but its first message was later: the relay
+  sorted the moved list once for each office.
+- **The tail decides.** The median gainer is durable after 10 to 12 s on eight machines, and after 6.5 to 6.8 s on 24, about half
+  of the reassignment time or less.
+- **The worst uninvolved office is unexplained.** In the run of 0328d85, the delivery logs have seven gaps above 1.5 s near a large
+  delivery, all on one machine. In each, the delivery itself took at most 0.1 s, so the time passed before its first message.
+  A reconnection is a candidate, but the offices' logs had no warning.
+- **A hundred offices returning at once** took 140 s at 8016c48, with six office machines and two relays, and 53 s at 0328d85, with
+  eight and three.
+- **Verification** of a slice of 13 million rows did not end in reasonable time, because PostgreSQL scanned a whole index to find
+  tuple ids. The oracle now sends batches of 100,000 with a low page cost: 0.03 s against 1.1 s for one such join.

@@ -100,8 +100,9 @@ One run was discarded because the source crashed repeatedly. The cause was the a
 
 Open:
 
-- A PostgreSQL transaction that spans a migration sees NULL in added columns. A retyped table that is published, or that
-  another role's table references, still appears empty to it. Readers that lock their tables first avoid both.
+- A PostgreSQL transaction that spans a migration sees NULL in added columns. Readers that lock their tables first avoid that.
+- A table that is published, or that another role's table references, cannot be reloaded. It first stayed empty to open
+  transactions, with a caveat in the manual. The office now refuses the retype by name, which stops it until an operator acts.
 - The reload also locks the tables at the other end of each foreign key, which makes a deadlock with a reader more likely.
   Deadlocks with migrations aborted five reads in the two runs.
 - Each schema change ends the session, and the office then tries unreachable relays for up to 6 s each. With two relays cut
