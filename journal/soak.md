@@ -41,3 +41,27 @@ the cause. Rotating the horizons through truncated segments, as the journal does
 decides the race for a horizon number, and office states cannot be rotated at all.
 
 The soak now checks heaps and indexes separately, with 64 KiB of tolerance instead of 2 MiB.
+
+## Soaks after the fix
+
+The same command. Both passed. Each cell is the highest value in each sixth of the run.
+
+| | 699d7e6, 55 minutes | 52241d7, 60 minutes |
+|---|---|---|
+| Faults; of which source crashes; states checked; wrong | 833; 40; 69,481; 0 | 919; 48; 76,035; 0 |
+| Slowest convergence | 1.9 s | 2.6 s |
+| Horizon heap, KiB | 200, 248, 248, 192, 200, 368 | 232, 216, 240, 336, 256, 256 |
+| Horizon index, KiB | 96, 96, 96, 88, 104, 104 | 104, 104, 112, 120, 104, 104 |
+| Office states' heap, KiB | 72, 72, 72, 72, 72, 80 | 80 throughout |
+| Journal heap, MiB | 10, 15, 13, 9, 9, 11 | 11, 12, 12, 14, 11, 13 |
+| Relay memory, MiB | 390, 405, 515, 465, 476, 511 | 404, 482, 510, 550, 655, 596 |
+| Relay disk, MiB | 22, 18, 74, 19, 15, 15 | 15, 32, 14, 23, 100, 29 |
+| Office memory, MiB | 89 to 92 | 90 to 94 |
+
+**The relay's resident memory passes the check but is not flat.** In the second run, its median in the last quarter was 13% above its
+maximum in the first half. In the last 22 minutes, anonymous memory rose from 479 to 542 MiB and was level for the last six. Threads
+and file descriptors were level, and the old generation returned to about 70 MB after a collection, so no leak of objects was seen.
+Native memory was not broken down.
+
+Each run had one period in which the relay's disk grew by 11 MB a minute and then fell back at once, after about 6 and 10 minutes.
+That fits an interrupted transfer, which keeps its row versions for up to 10 minutes so that it can resume. The holder was not identified.
