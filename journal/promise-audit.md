@@ -81,6 +81,7 @@ reader locked its tables first. The other did not, and compared only the six per
 | 52241d7 | 0 | 1 | 438,029 | 4,912 | 0 | 5.4 s |
 | With the first fix below | 57 | 19 | 402,099 | 2,423 | 0 | 5.5 s |
 | 0328d85, with all four | 62 | 14 | 389,035 | 2,221 | 0 | 3.4 s |
+| 72f5094, which refuses a retype that it cannot reload | 0 | 1 | 366,902 | 5,094 | 0 | 3.2 s |
 
 Scripts also checked the manual's statements on single machines without load: schema changes, excluded columns, rows of 8
 to 129 MiB, full office disks, locks, backups, row-level security and PostgreSQL offices. They found four bugs. Each fix has a test.
