@@ -69,7 +69,7 @@ final class CatchUpScenarios {
     /** An office with more than 12 million rows in its slice starts with no database. */
     static Scenario.Evaluation runSnapshot(Workload workload) throws Exception {
         OfficeControl control = workload.getOfficeControl();
-        List<Integer> offices = List.of(2);
+        List<Integer> offices = workload.getOptions().getRunningOffices().subList(1, 2);
         workload.verifyRandomOffices(offices, 1);
         control.applyAction(Action.STOP, offices);
         control.applyAction(Action.DELETE_DATABASE, offices);
@@ -79,7 +79,6 @@ final class CatchUpScenarios {
 
     private static Scenario.Evaluation timeStart(Workload workload, List<Integer> offices, double megabitsPerSecond)
             throws Exception {
-
         Commit lastMissed = workload.commitTransaction(Transaction.createBroadcast());
         workload.getProduct()
                 .waitForOffices(workload.getOptions().getRunningOffices().stream()
