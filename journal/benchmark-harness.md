@@ -35,4 +35,4 @@ Each machine runs one fixed role from its own command line. Roles exchange only 
 
 ## Writing 30 million records
 
-The first version updated 1,000 consecutive prices per transaction. That fills whole pages, so PostgreSQL could not use heap-only updates, and two runs that included `dark-office` exceeded the 32-core machine's time limit. Scattering each transaction's rows took 4.3 s instead of 11.5 s, and 63 MB of WAL instead of 176 MB, in a test of 450,000 updates without capture (one run, shared machine). The scenario now writes about 130,000 records a second on 8 cores.
+The first version updated 1,000 consecutive prices per transaction. That fills whole pages, so PostgreSQL could not use heap-only updates, and two runs that included `offline-office` exceeded the 32-core machine's time limit. Scattering each transaction's rows took 4.3 s instead of 11.5 s, and 63 MB of WAL instead of 176 MB, in a test of 450,000 updates without capture (one run, shared machine). The scenario now writes about 130,000 records a second on 8 cores.

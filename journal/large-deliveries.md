@@ -3,7 +3,7 @@
 ## Problem
 
 A move took 36 s on the fleet, although a microbenchmark gave 3.3 s for each of a machine's 25 gainers on 8 cores. Losers took
-14 to 20 s, a snapshot ran at 125,000 rows/s, and a dark office needed 35 to 50 s.
+14 to 20 s, a snapshot ran at 125,000 rows/s, and an offline office needed 35 to 50 s.
 
 ## Method
 
@@ -126,8 +126,8 @@ and counting 5%, decoding 3%. A second thread for decoding could not gain more t
 
 | `single-host --rows 5000000 --offices 30 --relays 1`, verified, one run on each machine | Result | Peak resident MiB |
 |---|---|---|
-| `dark-office`, loopback | 16.2 and 21.9 s | 86 |
-| `dark-office`, 10 Mbit/s | 26.4 and 28.0 s | 88 |
+| `offline-office`, loopback | 16.2 and 21.9 s | 86 |
+| `offline-office`, 10 Mbit/s | 26.4 and 28.0 s | 88 |
 | `snapshot`, 12.8 million rows | 287,000, 211,000 and 179,000 rows/s | 97, 93, 94 |
 
 **The snapshot misses its target.** Three later runs gave 212,000, 208,000 and 180,000 rows/s. It is bound by one core in SQLite,

@@ -1,7 +1,7 @@
 # A ledger with no state per office
 
 **Problem.** An entry per (office, row) is 6 to 18 billion entries at the target. A queue per office grows while the
-office is dark, and belongs to one relay.
+office is offline, and belongs to one relay.
 
 **Options.** These were compared by arithmetic, not built.
 

@@ -34,4 +34,4 @@ It gains nothing when the relay and many offices saturate the same cores over lo
 
 ## The assumed apply rate
 
-A dark office's 2.7 million rows, mostly updates, apply at 60,000 to 90,000 rows/s, not the 250,000 that the rule above assumed. Its return took 50 s on loopback and 77 s on 10 Mbit/s, which is past P3's 60 s. With 100,000 rows/s assumed, two faster machines took 34.9 and 36.3 s on loopback and 35.2 and 36.2 s on 10 Mbit/s. The machines differ, so only the gap between the links is comparable: 27 s before, and under 1 s after.
+An offline office's 2.7 million rows, mostly updates, apply at 60,000 to 90,000 rows/s, not the 250,000 that the rule above assumed. Its return took 50 s on loopback and 77 s on 10 Mbit/s, which is past P3's 60 s. With 100,000 rows/s assumed, two faster machines took 34.9 and 36.3 s on loopback and 35.2 and 36.2 s on 10 Mbit/s. The machines differ, so only the gap between the links is comparable: 27 s before, and under 1 s after.

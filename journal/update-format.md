@@ -15,4 +15,4 @@ in rotated order, and every run verified:
 
 **Chosen: whole rows with a mask.** The mask gives the whole gain in disk writes, because SQLite then leaves the indexes of
 unchanged columns alone. Omitting the columns saves 37% of 5 kB/s per office, which is 0.15% of a 10 Mbit/s link, and would need
-a second path for offices with exceptions. It would not help a dark office either, whose old versions the relay no longer has.
+a second path for offices with exceptions. It would not help an offline office either, whose old versions the relay no longer has.

@@ -102,8 +102,7 @@ public final class Benchmark implements Callable<Integer> {
     }
 
     private void printResult(ObjectNode result) throws IOException {
-        String json = Figures.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result);
-        FileTrees.writeText(options.getOutputDirectory().resolve("result.json"), json + "\n");
+        String json = options.getLocations().writeResult(result);
         PrintWriter output = spec.commandLine().getOut();
         output.println(json);
         JsonNode reassignment = result.path("scenarios").path(Scenarios.MAIN_SCENARIO);

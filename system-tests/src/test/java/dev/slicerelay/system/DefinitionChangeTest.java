@@ -23,7 +23,7 @@ final class DefinitionChangeTest {
     private final LocalCluster cluster = fixture.getBase().getCluster();
 
     @Test
-    void darkOfficesCrossSeveralChangesAndRelayRestart() {
+    void offlineOfficesCrossSeveralChangesAndRelayRestart() {
         fixture.startCluster(RULES, 1);
         RelayProcess relay = cluster.getRelays().getFirst();
         fixture.stopOfflineOffices();

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         name = "tools/benchmark breadth",
         sortOptions = false,
         mixinStandardHelpOptions = true,
-        showDefaultValues = true,
+        
         usageHelpWidth = 120,
         description = "Times set-up and maintenance operations. See docs/benchmarks.md.")
 public final class BreadthBenchmark implements Callable<Integer> {
@@ -37,33 +37,15 @@ public final class BreadthBenchmark implements Callable<Integer> {
     @CommandLine.Spec
     private CommandLine.Model.CommandSpec spec;
 
-    @Option(
-            names = "--launcher",
-            paramLabel = "FILE",
-            defaultValue = "${sys:slicerelay.launcher}",
-            description = "The bin/slicerelay of the checkout to measure.")
-    private Path launcher;
-
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where the databases are created.")
-    private Path dataDirectory;
-
-    @Option(
-            names = "--output-dir",
-            paramLabel = "DIR",
-            defaultValue = "target/benchmark",
-            description = "Receives result.json and logs.")
-    private Path outputDirectory;
+    @CommandLine.Mixin
+ private RunLocations locations = new RunLocations();
 
     @Option(
             names = "--rows",
             paramLabel = "N",
             split = ",",
             defaultValue = "20000,2000000",
-            description = "Rows in the source. Each office holds about half.")
+            description = "Rows in the source. Each office holds about half. Default: ${DEFAULT-VALUE}.")
     private List<Integer> rowCounts;
 
     @Option(
@@ -71,7 +53,7 @@ public final class BreadthBenchmark implements Callable<Integer> {
             paramLabel = "KIND",
             split = ",",
             defaultValue = "integer,text,composite",
-            description = "Key types.")
+            description = "Key types. Default: ${DEFAULT-VALUE}.")
     private List<KeyKind> keyKinds;
 
     @Option(
@@ -79,10 +61,10 @@ public final class BreadthBenchmark implements Callable<Integer> {
             paramLabel = "KIND",
             split = ",",
             defaultValue = "sqlite,postgresql",
-            description = "Office databases.")
+            description = "Office databases. Default: ${DEFAULT-VALUE}.")
     private List<DatabaseKind> databaseKinds;
 
-    @Option(names = "--rounds", paramLabel = "N", defaultValue = "3", description = "Runs of each combination.")
+    @Option(names = "--rounds", paramLabel = "N", defaultValue = "3", description = "Runs of each combination. Default: ${DEFAULT-VALUE}.")
     private int roundCount;
 
     /** The seconds of each run, by operation and then by combination of size, key type and database. */
@@ -107,11 +89,7 @@ public final class BreadthBenchmark implements Callable<Integer> {
                 measureSource(rowCount, keyKind);
             }
         }
-        FileTrees.writeText(
-                outputDirectory.resolve("result.json"),
-                Figures.JSON
-                        .writerWithDefaultPrettyPrinter()
-                        .writeValueAsString(Map.of("formatVersion", 1, "seconds", samples)));
+        locations.writeResult(Map.of("formatVersion", 1, "seconds", samples));
         PrintWriter output = spec.commandLine().getOut();
         samples.forEach((operation, combinations) ->
                 combinations.forEach((combination, seconds) -> output.println(operation + ", " + combination + ": "
@@ -143,12 +121,12 @@ public final class BreadthBenchmark implements Callable<Integer> {
 
     private Map<String, Double> runSequence(Database source, DatabaseKind databaseKind, String combination)
             throws Exception {
-        Path logDirectory = outputDirectory.resolve("logs").resolve(combination);
+        Path logDirectory = locations.getOutputDirectory().resolve("logs").resolve(combination);
         FileTrees.deleteTree(logDirectory);
         try (PostgresServer officeServer = startServer();
-                TemporaryDirectory directory = TemporaryDirectory.create(dataDirectory, "breadth");
+                TemporaryDirectory directory = TemporaryDirectory.create(locations.getDataDirectory(), "breadth");
                 LocalCluster cluster =
-                        LocalCluster.create(new Launcher(launcher), source, directory.path(), logDirectory)) {
+                        LocalCluster.create(locations.getLauncher(), source, directory.path(), logDirectory)) {
             return new OperationSequence(
                             cluster,
                             officeId -> databaseKind == DatabaseKind.SQLITE
@@ -159,6 +137,6 @@ public final class BreadthBenchmark implements Callable<Integer> {
     }
 
     private PostgresServer startServer() {
-        return PostgresServer.start(dataDirectory, Map.of("shared_buffers", "1GB", "max_wal_size", "4GB"));
+        return PostgresServer.start(locations.getDataDirectory(), Map.of("shared_buffers", "1GB", "max_wal_size", "4GB"));
     }
 }

@@ -24,26 +24,8 @@ public final class Options {
     @Parameters(index = "0", paramLabel = "PROFILE", description = "One of ${COMPLETION-CANDIDATES}.")
     private Profile profile;
 
-    @Option(
-            names = "--launcher",
-            paramLabel = "FILE",
-            defaultValue = "${sys:slicerelay.launcher}",
-            description = "The bin/slicerelay of the checkout to measure. Default: this checkout's.")
-    private Path launcher;
-
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where the databases are created. Default: ${DEFAULT-VALUE}.")
-    private Path dataDirectory;
-
-    @Option(
-            names = "--output-dir",
-            paramLabel = "DIR",
-            defaultValue = "target/benchmark",
-            description = "Receives result.json, plots and logs. Default: ${DEFAULT-VALUE}.")
-    private Path outputDirectory;
+    @Mixin
+ private RunLocations locations = new RunLocations();
 
     @Mixin
     private StorageOptions storage = new StorageOptions();
@@ -130,16 +112,16 @@ public final class Options {
     private boolean skipsFloor;
 
     @Option(
-            names = "--dark-offices",
+            names = "--offline-offices",
             paramLabel = "N",
             defaultValue = "1",
-            description = "Offices that return at once in dark-office. Default: ${DEFAULT-VALUE}.")
-    private int darkOfficeCount;
+            description = "Offices that return at once in offline-office. Default: ${DEFAULT-VALUE}.")
+    private int offlineOfficeCount;
 
     @Option(
             names = "--other-records",
             paramLabel = "N",
-            description = "Records that dark-office writes for another office. Default: 0.")
+            description = "Records that offline-office writes for another office. Default: 0.")
     private long otherRecordCount;
 
     @Option(
@@ -148,7 +130,7 @@ public final class Options {
             split = ",",
             defaultValue = "0,10",
             description =
-                    "Link speeds of dark-office in Mbit/s, with a 40 ms round trip; 0 is loopback. Default: ${DEFAULT-VALUE}.")
+                    "Link speeds of offline-office in Mbit/s, with a 40 ms round trip; 0 is loopback. Default: ${DEFAULT-VALUE}.")
     private List<Double> linkSpeeds;
 
     @Option(names = "--postgres-setting", paramLabel = "NAME=VALUE", description = "A setting of the source server.")
@@ -158,16 +140,18 @@ public final class Options {
         return profile;
     }
 
-    Launcher getLauncher() {
-        return new Launcher(launcher);
+    public RunLocations getLocations() { return locations; }
+
+Launcher getLauncher() {
+        return locations.getLauncher();
     }
 
     public Path getDataDirectory() {
-        return dataDirectory.toAbsolutePath();
+        return locations.getDataDirectory();
     }
 
     public Path getOutputDirectory() {
-        return outputDirectory.toAbsolutePath();
+        return locations.getOutputDirectory();
     }
 
     public StorageOptions getStorage() {
@@ -233,8 +217,8 @@ public final class Options {
         return skipsFloor ? List.of() : floorVariants;
     }
 
-    public int getDarkOfficeCount() {
-        return darkOfficeCount;
+    public int getOfflineOfficeCount() {
+        return offlineOfficeCount;
     }
 
     public long getOtherRecordCount() {

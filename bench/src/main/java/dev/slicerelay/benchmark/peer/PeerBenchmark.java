@@ -73,15 +73,11 @@ public final class PeerBenchmark implements Callable<Integer> {
                     scale.movedPriceCount(),
                     scale.gainerCount(),
                     scale.loserCount())));
-            FileTrees.writeText(
-                    options.getOutputDirectory().resolve("result.json"),
-                    Figures.JSON
-                            .writerWithDefaultPrettyPrinter()
-                            .writeValueAsString(Figures.createObject()
+            options.getLocations().writeResult(Figures.createObject()
                                     .put("formatVersion", 1)
                                     .putPOJO("scale", scale)
                                     .put("relayCount", options.getRelayCount())
-                                    .putPOJO("trials", trials)));
+                                    .putPOJO("trials", trials));
         }
         PrintWriter output = spec.commandLine().getOut();
         for (String pointer : SUMMARY_POINTERS) {

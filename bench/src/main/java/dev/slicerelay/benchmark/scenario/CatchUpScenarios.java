@@ -18,39 +18,39 @@ final class CatchUpScenarios {
     private CatchUpScenarios() {}
 
     /** Offices miss 30 million updates of 2 million of their prices, and one gained and one lost list. */
-    static Scenario.Evaluation runDarkOffice(Workload workload) throws Exception {
+    static Scenario.Evaluation runOfflineOffice(Workload workload) throws Exception {
         OfficeControl control = workload.getOfficeControl();
         List<Integer> allOffices = workload.getOptions().getRunningOffices();
-        List<Integer> darkOffices = allOffices.subList(0, workload.getOptions().getDarkOfficeCount());
-        workload.verifyRandomOffices(darkOffices, 5);
-        List<PriceList> updatedLists = workload.createLists(workload.scaleSize(2_000_000), darkOffices);
-        List<PriceList> lostLists = workload.createLists(1, darkOffices);
+        List<Integer> offlineOffices = allOffices.subList(0, workload.getOptions().getOfflineOfficeCount());
+        workload.verifyRandomOffices(offlineOffices, 5);
+        List<PriceList> updatedLists = workload.createLists(workload.scaleSize(2_000_000), offlineOffices);
+        List<PriceList> lostLists = workload.createLists(1, offlineOffices);
         List<PriceList> otherLists = workload.createLists(1, List.of(allOffices.getLast()));
         workload.drainDeliveries();
-        control.applyAction(Action.STOP, darkOffices);
+        control.applyAction(Action.STOP, offlineOffices);
         int recordCount = workload.scaleSize(30_000_000);
-        workload.commitTransaction(Transaction.createListReassignment(lostLists, List.of(), darkOffices));
+        workload.commitTransaction(Transaction.createListReassignment(lostLists, List.of(), offlineOffices));
         double writeSeconds = Figures.measureSeconds(() -> workload.updatePrices(updatedLists, recordCount));
         workload.updatePrices(otherLists, workload.getOptions().getOtherRecordCount());
-        workload.createLists(1, darkOffices);
+        workload.createLists(1, offlineOffices);
         if (workload.getOptions().getLinkSpeeds().size() > 1) {
-            control.applyAction(Action.BACK_UP_DATABASE, darkOffices);
+            control.applyAction(Action.BACK_UP_DATABASE, offlineOffices);
         }
         List<Scenario.Evaluation> returns = new ArrayList<>();
         for (double megabitsPerSecond : workload.getOptions().getLinkSpeeds()) {
             if (!returns.isEmpty()) {
-                control.applyAction(Action.STOP, darkOffices);
-                control.applyAction(Action.RESTORE_DATABASE, darkOffices);
+                control.applyAction(Action.STOP, offlineOffices);
+                control.applyAction(Action.RESTORE_DATABASE, offlineOffices);
             }
             try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
-                returns.add(timeStart(workload, darkOffices, megabitsPerSecond));
+                returns.add(timeStart(workload, offlineOffices, megabitsPerSecond));
             }
         }
-        control.applyAction(Action.STOP, darkOffices);
-        control.applyAction(Action.START, darkOffices);
+        control.applyAction(Action.STOP, offlineOffices);
+        control.applyAction(Action.START, offlineOffices);
         return observations -> {
             ObjectNode figures = Figures.createObject()
-                    .put("officeCount", darkOffices.size())
+                    .put("officeCount", offlineOffices.size())
                     .put("recordCount", recordCount)
                     .put("otherRecordCount", workload.getOptions().getOtherRecordCount())
                     .put(

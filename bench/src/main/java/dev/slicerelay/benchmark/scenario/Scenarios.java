@@ -23,7 +23,7 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("relay-throughput", CostScenarios::runRelayThroughput),
             Map.entry("capture-cost", CostScenarios::runCaptureCost),
             Map.entry("price-bytes", CostScenarios::runPriceBytes),
-            Map.entry("dark-office", CatchUpScenarios::runDarkOffice),
+            Map.entry("offline-office", CatchUpScenarios::runOfflineOffice),
             Map.entry("snapshot", CatchUpScenarios::runSnapshot)));
 
     public static Scenario findScenario(String name) {

@@ -64,11 +64,6 @@ abstract class FaultTestRole implements Callable<Integer> {
                 .forEach(report::addFailure);
     }
 
-    static Database getRemoteSource(String address) {
-        return new Database(
-                "jdbc:postgresql://" + addDefaultPort(address, DEFAULT_SOURCE_PORT) + "/postgres?user=postgres");
-    }
-
     static String addDefaultPort(String address, String port) {
         return address.contains(":") ? address : address + ":" + port;
     }

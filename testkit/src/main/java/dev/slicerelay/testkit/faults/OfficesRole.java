@@ -4,16 +4,13 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.LocalCluster;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "offices", description = "Runs and observes offices. When the writers finish, checks them and exits.")
 final class OfficesRole extends FaultTestRole {
-    @Option(
-            names = "--source",
-            required = true,
-            paramLabel = "HOST[:PORT]",
-            description = "The address of the source role.")
-    private String sourceAddress;
+    @Mixin
+ private RemoteSourceOption remoteSource;
 
     @Option(
             names = "--relays",
@@ -33,7 +30,7 @@ final class OfficesRole extends FaultTestRole {
 
     @Override
     void runRole(RunReport report) {
-        Database source = getRemoteSource(sourceAddress);
+        Database source = remoteSource.getDatabase();
         List<String> relays = relayAddresses.stream()
                 .map(address -> addDefaultPort(address, DEFAULT_RELAY_PORT))
                 .toList();

@@ -13,12 +13,8 @@ final class RelayRole extends FaultTestRole {
     @Mixin
     private RetentionOptions retention;
 
-    @Option(
-            names = "--source",
-            required = true,
-            paramLabel = "HOST[:PORT]",
-            description = "The address of the source role.")
-    private String sourceAddress;
+    @Mixin
+ private RemoteSourceOption remoteSource;
 
     @Option(
             names = "--listen",
@@ -29,7 +25,7 @@ final class RelayRole extends FaultTestRole {
 
     @Override
     void runRole(RunReport report) {
-        Database source = getRemoteSource(sourceAddress);
+        Database source = remoteSource.getDatabase();
         try (LocalCluster cluster = directories.createCluster(source)) {
             runUntil(cluster, report, () -> readRunFlag(source, "installed"));
             cluster.startRelay(source, addDefaultPort(address, DEFAULT_RELAY_PORT), retention.formatArguments());
