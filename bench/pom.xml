@@ -7,12 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>slicerelay-bench</artifactId>
-  <description>Finvale workload, benchmark harness and demo</description>
+  <description>Benchmark harness</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.slicerelay</groupId>
-      <artifactId>slicerelay-testkit</artifactId>
+      <artifactId>slicerelay-demo</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- Only the checksum-only clients use the product's code. -->

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.slicerelay</groupId>
-      <artifactId>slicerelay-bench</artifactId>
+      <artifactId>slicerelay-demo</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -78,6 +78,15 @@
   <profiles>
     <profile>
       <id>launcher</id>
+      <dependencies>
+        <!-- For tools/benchmark in a checkout. The release archive omits it. -->
+        <dependency>
+          <groupId>dev.slicerelay</groupId>
+          <artifactId>slicerelay-bench</artifactId>
+          <version>${project.version}</version>
+          <scope>runtime</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>slicerelay-system-tests</artifactId>
-  <description>Simulation and multi-process tests</description>
+  <description>Multi-process tests and import rules</description>
 
   <properties>
     <!-- These tests run concurrently inside one JVM. -->
@@ -17,6 +17,11 @@
     <dependency>
       <groupId>dev.slicerelay</groupId>
       <artifactId>slicerelay-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

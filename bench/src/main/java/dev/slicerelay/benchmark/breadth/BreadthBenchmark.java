@@ -1,10 +1,10 @@
 package dev.slicerelay.benchmark.breadth;
 
+import dev.slicerelay.benchmark.deploy.RunLocations;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FileTrees;
-import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TemporaryDirectory;
@@ -27,7 +27,6 @@ import picocli.CommandLine.Option;
         name = "tools/benchmark breadth",
         sortOptions = false,
         mixinStandardHelpOptions = true,
-        
         usageHelpWidth = 120,
         description = "Times set-up and maintenance operations. See docs/benchmarks.md.")
 public final class BreadthBenchmark implements Callable<Integer> {
@@ -38,7 +37,7 @@ public final class BreadthBenchmark implements Callable<Integer> {
     private CommandLine.Model.CommandSpec spec;
 
     @CommandLine.Mixin
- private RunLocations locations = new RunLocations();
+    private RunLocations locations = new RunLocations();
 
     @Option(
             names = "--rows",
@@ -64,7 +63,11 @@ public final class BreadthBenchmark implements Callable<Integer> {
             description = "Office databases. Default: ${DEFAULT-VALUE}.")
     private List<DatabaseKind> databaseKinds;
 
-    @Option(names = "--rounds", paramLabel = "N", defaultValue = "3", description = "Runs of each combination. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "Runs of each combination. Default: ${DEFAULT-VALUE}.")
     private int roundCount;
 
     /** The seconds of each run, by operation and then by combination of size, key type and database. */
@@ -137,6 +140,7 @@ public final class BreadthBenchmark implements Callable<Integer> {
     }
 
     private PostgresServer startServer() {
-        return PostgresServer.start(locations.getDataDirectory(), Map.of("shared_buffers", "1GB", "max_wal_size", "4GB"));
+        return PostgresServer.start(
+                locations.getDataDirectory(), Map.of("shared_buffers", "1GB", "max_wal_size", "4GB"));
     }
 }

@@ -25,7 +25,7 @@ public final class Options {
     private Profile profile;
 
     @Mixin
- private RunLocations locations = new RunLocations();
+    private RunLocations locations = new RunLocations();
 
     @Mixin
     private StorageOptions storage = new StorageOptions();
@@ -140,9 +140,11 @@ public final class Options {
         return profile;
     }
 
-    public RunLocations getLocations() { return locations; }
+    public RunLocations getLocations() {
+        return locations;
+    }
 
-Launcher getLauncher() {
+    Launcher getLauncher() {
         return locations.getLauncher();
     }
 

@@ -2,10 +2,9 @@ package dev.slicerelay.benchmark.deploy;
 
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.testkit.FileTrees;
-import java.io.IOException;
 import dev.slicerelay.testkit.Launcher;
+import java.io.IOException;
 import java.nio.file.Path;
-
 import picocli.CommandLine.Option;
 
 /** The command line options that name the program to measure and the directories of a run. */

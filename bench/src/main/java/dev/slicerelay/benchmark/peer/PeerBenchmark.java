@@ -5,7 +5,6 @@ import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Scale;
-import dev.slicerelay.testkit.FileTrees;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -73,11 +72,12 @@ public final class PeerBenchmark implements Callable<Integer> {
                     scale.movedPriceCount(),
                     scale.gainerCount(),
                     scale.loserCount())));
-            options.getLocations().writeResult(Figures.createObject()
-                                    .put("formatVersion", 1)
-                                    .putPOJO("scale", scale)
-                                    .put("relayCount", options.getRelayCount())
-                                    .putPOJO("trials", trials));
+            options.getLocations()
+                    .writeResult(Figures.createObject()
+                            .put("formatVersion", 1)
+                            .putPOJO("scale", scale)
+                            .put("relayCount", options.getRelayCount())
+                            .putPOJO("trials", trials));
         }
         PrintWriter output = spec.commandLine().getOut();
         for (String pointer : SUMMARY_POINTERS) {

@@ -21,7 +21,8 @@ final class CatchUpScenarios {
     static Scenario.Evaluation runOfflineOffice(Workload workload) throws Exception {
         OfficeControl control = workload.getOfficeControl();
         List<Integer> allOffices = workload.getOptions().getRunningOffices();
-        List<Integer> offlineOffices = allOffices.subList(0, workload.getOptions().getOfflineOfficeCount());
+        List<Integer> offlineOffices =
+                allOffices.subList(0, workload.getOptions().getOfflineOfficeCount());
         workload.verifyRandomOffices(offlineOffices, 5);
         List<PriceList> updatedLists = workload.createLists(workload.scaleSize(2_000_000), offlineOffices);
         List<PriceList> lostLists = workload.createLists(1, offlineOffices);

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 @Command(name = "offices", description = "Runs and observes offices. When the writers finish, checks them and exits.")
 final class OfficesRole extends FaultTestRole {
     @Mixin
- private RemoteSourceOption remoteSource;
+    private RemoteSourceOption remoteSource;
 
     @Option(
             names = "--relays",

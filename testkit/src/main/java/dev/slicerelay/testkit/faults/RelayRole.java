@@ -14,7 +14,7 @@ final class RelayRole extends FaultTestRole {
     private RetentionOptions retention;
 
     @Mixin
- private RemoteSourceOption remoteSource;
+    private RemoteSourceOption remoteSource;
 
     @Option(
             names = "--listen",

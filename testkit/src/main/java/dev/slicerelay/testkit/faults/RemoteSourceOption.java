@@ -1,7 +1,6 @@
 package dev.slicerelay.testkit.faults;
 
 import dev.slicerelay.testkit.Database;
-
 import picocli.CommandLine.Option;
 
 /** The option of the roles that connect to the source role. */

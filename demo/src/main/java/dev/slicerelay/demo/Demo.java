@@ -1,6 +1,5 @@
 package dev.slicerelay.demo;
 
-import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Generator;
 import dev.slicerelay.finvale.Move;
@@ -97,7 +96,7 @@ public final class Demo {
         return new PeakLoad(source, new TransactionMix(dataset, source), LOAD, _ -> {});
     }
 
-    private void showReassignment() throws Exception {
+    private void showReassignment() throws SQLException {
         printStep("A reassignment");
         printLine(
                 "One transaction moves a list of %,d prices into %d offices and out of %d.",
@@ -110,7 +109,7 @@ public final class Demo {
         }
         String listQuery =
                 "SELECT count(*) FROM price_list WHERE id = " + move.list().id();
-        double seconds = Figures.measureSeconds(() -> {
+        double seconds = measureSeconds(() -> {
             move.gainers().forEach(office -> waitForValue(office, listQuery, 1));
             move.losers().forEach(office -> waitForValue(office, listQuery, 0));
         });
@@ -167,11 +166,11 @@ public final class Demo {
         printLine("Both rows have arrived.");
     }
 
-    private void showRelayFailure() throws Exception {
+    private void showRelayFailure() {
         printStep("A relay failure");
         RelayProcess relay = cluster.getRelays().getLast();
         relay.kill();
-        double seconds = Figures.measureSeconds(() -> {
+        double seconds = measureSeconds(() -> {
             source.execute(formatCarrierInsert(1004));
             waitForCarrier(1004);
         });
@@ -222,6 +221,12 @@ public final class Demo {
             printLine("           %s status", launcher);
             Thread.currentThread().join();
         }
+    }
+
+    private static double measureSeconds(Runnable step) {
+        long startNanos = System.nanoTime();
+        step.run();
+        return (System.nanoTime() - startNanos) / 1e9;
     }
 
     private static String formatCarrierInsert(int carrierId) {
