@@ -4,22 +4,14 @@ import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
-import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.rows.ApplyMode;
 import dev.slicerelay.office.apply.rows.BulkLoad;
-import dev.slicerelay.office.apply.rows.Change;
-import dev.slicerelay.office.apply.rows.ChangeApplier;
-import dev.slicerelay.office.apply.rows.ChangeWriter;
-import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
-import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
-import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,35 +26,25 @@ import org.slf4j.LoggerFactory;
  * {@link #isUsable usable} must be closed and replaced. Not thread-safe.
  */
 final class DatabaseWriter implements AutoCloseable {
+
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseWriter.class);
 
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
+    private final WorkExecutor executor;
+    private final RetryPass retryPass = new RetryPass();
     private StoredState state;
     private @Nullable Schema storedSchema;
     private PendingChanges pending;
-    /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
-    private @Nullable BoundSchema boundSchema;
-
-    private long catalogVersion;
-    private List<String> schemaProblems = List.of();
-    private int retryCursor;
     private boolean usable = true;
-
-    /** What one transaction does. It commits even without any effect on rows or exceptions if {@code isDelivery}. */
-    private record Work(
-            Schema schema,
-            PendingChanges pending,
-            SqlConsumer<ChangeApplier> action,
-            Supplier<Position> to,
-            boolean isDelivery) {}
 
     /** Takes ownership of {@code dialect}, unless it throws. */
     DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift) throws SQLException {
         this.dialect = dialect;
         this.drift = drift;
         stateTables = new StateTables(dialect);
+        executor = new WorkExecutor(dialect, stateTables, drift);
         dialect.beginTransaction(false);
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
@@ -141,7 +123,7 @@ final class DatabaseWriter implements AutoCloseable {
         PendingChanges next = sameSchema ? previous : new PendingChanges(schema);
         try {
             runWork(
-                    new Work(
+                    new TransactionWork(
                             schema,
                             next,
                             applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
@@ -164,38 +146,22 @@ final class DatabaseWriter implements AutoCloseable {
                 : ApplyMode.DIRECT;
     }
 
-    /**
-     * Retries one batch of definitely blocked changes. The last step of a pass retries all others as one group. Changes
-     * that wait for another one are not tried until that one is. Returns whether the pass has more steps.
-     */
+    /** Runs one step of a {@link RetryPass}, and returns whether the pass has more steps. */
     boolean retryExceptions() throws SQLException {
-        if (storedSchema == null || (pending.listTables().isEmpty() && schemaProblems.isEmpty())) {
-            retryCursor = 0;
+        if (storedSchema == null || (pending.listTables().isEmpty() && !executor.hasSchemaProblems())) {
+            retryPass.endPass();
             return false;
         }
-        if (!schemaProblems.isEmpty()) {
-            boundSchema = null;
+        if (executor.hasSchemaProblems()) {
+            executor.invalidateBinding();
         }
-        int cursor = retryCursor;
         runWork(
-                new Work(
-                        storedSchema,
-                        pending,
-                        applier -> {
-                            List<Change> roots = pending.readDefiniteRoots(cursor);
-                            retryCursor = roots.isEmpty() ? 0 : roots.getLast().getId();
-                            if (roots.isEmpty()) {
-                                pending.queueIndefiniteRoots();
-                            }
-                            applier.retryChanges(roots);
-                        },
-                        state::position,
-                        false),
+                new TransactionWork(storedSchema, pending, retryPass.createStep(pending), state::position, false),
                 ApplyMode.CHECKED);
-        return retryCursor != 0;
+        return retryPass.hasMoreSteps();
     }
 
-    private void runWork(Work work, ApplyMode firstMode) throws SQLException {
+    private void runWork(TransactionWork work, ApplyMode firstMode) throws SQLException {
         // A migration may rebuild a table by dropping it, which would cascade.
         boolean migrating = storedSchema != null && !storedSchema.equals(work.schema());
         ApplyMode mode = firstMode;
@@ -216,15 +182,19 @@ final class DatabaseWriter implements AutoCloseable {
                             ? ApplyMode.CHECKED
                             : mode;
                 }
-                committed = attemptWork(work, mode);
+                Optional<WorkExecutor.Result> result = executor.executeWork(work, mode, storedSchema);
+                if (result.isPresent()) {
+                    commitWork(work, result.get());
+                    committed = true;
+                }
                 return;
             } catch (SQLException e) {
                 ApplyMode fallback = mode.getFallback();
                 ErrorClass errorClass = dialect.classifyError(e);
                 if (fallback == null
                         || !(errorClass.isCausedByRow()
-                                || (errorClass == ErrorClass.STATEMENT && assumesSameCatalog(mode)))) {
-                    boundSchema = null;
+                                || (errorClass == ErrorClass.STATEMENT && executor.assumesSameCatalog(mode)))) {
+                    executor.invalidateBinding();
                     throw e;
                 }
                 LOG.debug("Repeating a transaction that failed in mode {}", mode, e);
@@ -239,96 +209,9 @@ final class DatabaseWriter implements AutoCloseable {
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
-    /** Returns whether the version is read only after the writes, which saves a round trip. The fallback reads it first. */
-    private boolean assumesSameCatalog(ApplyMode mode) {
-        return mode == ApplyMode.DIRECT && dialect.hasConcurrentWriters();
-    }
-
-    /** Returns whether it committed. */
-    private boolean attemptWork(Work work, ApplyMode mode) throws SQLException {
-        boolean sameSchema = work.schema().equals(storedSchema);
-        BoundSchema bound = boundSchema;
-        if (bound == null
-                || !sameSchema
-                || (!assumesSameCatalog(mode) && dialect.readCatalogVersion() != catalogVersion)) {
-            attemptWithMigration(work, mode, sameSchema);
-            return true;
-        }
-        ChangeApplier applier = new ChangeApplier(dialect, bound, work.pending(), mode, () -> {});
-        applyRows(work, applier);
-        if (!saveExceptions(work, bound, applier.getWriter()) && !work.isDelivery()) {
-            return false;
-        }
-        // Rebuilding an index changes the version but no definition.
-        long nextCatalogVersion = mode == ApplyMode.BULK ? dialect.readCatalogVersion() : catalogVersion;
-        commitWork(work, applier.getWriter().getRowCountDelta());
-        catalogVersion = nextCatalogVersion;
-        return true;
-    }
-
-    private void attemptWithMigration(Work work, ApplyMode mode, boolean sameSchema) throws SQLException {
-        boundSchema = null;
-        boolean isFirstSchema = storedSchema == null;
-        if (!sameSchema) {
-            stateTables.replaceSchema(work.schema());
-        }
-        catalogVersion = dialect.readCatalogVersion();
-        Migration migration = new Migration(dialect, storedSchema, work.schema());
-        BoundSchema bound = migration.prepareTables();
-        if (migration.hasChangedCatalog()) {
-            catalogVersion = dialect.readCatalogVersion();
-        }
-        ChangeApplier applier =
-                new ChangeApplier(dialect, bound, work.pending(), mode, migration::createPostponedIndexes);
-        applyRows(work, applier);
-        if (!sameSchema) {
-            new OrphanEvictor(dialect, bound, work.pending(), applier.getWriter())
-                    .evictOrphans(migration.listUncheckedKeys());
-        }
-        migration.finishTables();
-        saveExceptions(work, bound, applier.getWriter());
-        boolean needsRecount = migration.mayHaveChangedRowCount();
-        long rowCount = needsRecount ? migration.countRows() : 0;
-        commitWork(
-                work,
-                needsRecount
-                        ? rowCount - drift.getRowCount()
-                        : applier.getWriter().getRowCountDelta());
-        if (needsRecount) {
-            drift.setRowCount(rowCount);
-        }
-        if (isFirstSchema) {
-            drift.recordNoOrphans();
-        } else if (migration.hasRestoredObjects()) {
-            drift.recordExternalWrite();
-        }
-        if (!migration.getProblems().isEmpty() && !migration.getProblems().equals(schemaProblems)) {
-            LOG.warn("Some indexes or triggers cannot be created yet: {}", migration.getProblems());
-        }
-        schemaProblems = migration.getProblems();
-        boundSchema = migration.hasChangedCatalog() ? null : bound;
-    }
-
-    private void applyRows(Work work, ChangeApplier applier) throws SQLException {
-        work.action().accept(applier);
-        applier.finishChanges();
-        // A cascading foreign key that was added after the catalog was read has not been checked.
-        if (dialect.hasConcurrentWriters() && dialect.readCatalogVersion() != catalogVersion) {
-            throw new RejectedWriteException("the office database's constraints changed during the transaction");
-        }
-    }
-
-    private boolean saveExceptions(Work work, BoundSchema bound, ChangeWriter writer) throws SQLException {
-        return work.pending().isInTransaction()
-                && work.pending()
-                        .saveChanges(
-                                stateTables,
-                                changes -> writer.readStoredSizes(bound.getTable(changes.getFirst().table), changes));
-    }
-
-    private void commitWork(Work work, long rowCountDelta) throws SQLException {
+    private void commitWork(TransactionWork work, WorkExecutor.Result result) throws SQLException {
         StoredState next =
-                new StoredState(work.to().get(), drift.getRowCount() + rowCountDelta, state.commitCount() + 1);
+                new StoredState(work.to().get(), drift.getRowCount() + result.rowCountDelta(), state.commitCount() + 1);
         runOrInvalidate(() -> stateTables.writeState(state, next));
         try {
             dialect.commitTransaction();
@@ -340,12 +223,13 @@ final class DatabaseWriter implements AutoCloseable {
         state = next;
         storedSchema = work.schema();
         pending = work.pending();
-        drift.addRowCount(rowCountDelta);
+        drift.addRowCount(result.rowCountDelta());
         runOrInvalidate(pending::commitTransaction);
+        result.afterCommit().run();
     }
 
     /** Returns the failure of the rollback, if any. */
-    private Optional<SQLException> rollbackWork(Work work) {
+    private Optional<SQLException> rollbackWork(TransactionWork work) {
         try {
             dialect.rollbackTransaction();
             work.pending().rollbackTransaction();
