@@ -1,10 +1,12 @@
 package dev.slicerelay.office;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.ConnectionState.AwaitingWelcome;
+import dev.slicerelay.office.ConnectionState.Connected;
+import dev.slicerelay.office.ConnectionState.Disconnected;
+import dev.slicerelay.office.ConnectionState.Welcomed;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
@@ -29,22 +31,18 @@ public final class OfficeSession implements AutoCloseable {
     private static final int TIMER_INTERVAL_MILLIS = 250;
     private static final int STEP_INTERVAL_MILLIS = 2;
     private static final long REPORT_INTERVAL_MILLIS = 1_000;
-    private static final long RETRY_INTERVAL_MILLIS = 5_000;
-    private static final long LARGE_RETRY_INTERVAL_MILLIS = 25_000;
 
     private final OfficeDatabase database;
     private final DeliveryReceiver receiver;
     private final InspectionManager inspections;
+    private final RetryScheduler retries;
     private final FailureBackoff backoff = new FailureBackoff();
     private final Environment environment;
     private final Listener listener;
 
-    private @Nullable RelayLink link;
-    private @Nullable Welcomed welcomed;
+    private ConnectionState connection = new Disconnected();
     private long lastMessageMillis;
-    private boolean retrying;
     private long nextReportMillis;
-    private long nextRetryMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
     /** The inspection executor writes it too. */
@@ -76,23 +74,21 @@ public final class OfficeSession implements AutoCloseable {
         boolean storeToken(Token token);
     }
 
-    private record Welcomed(RelayLink link, Schema schema, ExceptionReporter exceptions) {}
-
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
         receiver = new DeliveryReceiver(database, spool, environment);
         inspections = new InspectionManager(database, spool, environment.inspectionExecutor(), this::recordError);
         this.environment = environment;
         this.listener = listener;
-        nextRetryMillis = environment.monotonicMillis().getAsLong() + RETRY_INTERVAL_MILLIS;
+        retries = new RetryScheduler(this::retryExceptions, getNowMillis());
     }
 
     /** Sends Hello on a new connection. */
-    public void onConnected(RelayLink newLink, String officeId, byte[] secret) {
-        link = newLink;
+    public void onConnected(RelayLink link, String officeId, byte[] secret) {
+        connection = new AwaitingWelcome(link);
         refreshReport();
         Schema schema = database.getSchema();
-        newLink.send(new Message.Hello(
+        link.send(new Message.Hello(
                 officeId,
                 secret,
                 report,
@@ -123,8 +119,7 @@ public final class OfficeSession implements AutoCloseable {
 
     /** Ends the connection's inspection, and keeps the spool only if its transfer can resume. Idempotent. */
     public void onDisconnected() {
-        link = null;
-        welcomed = null;
+        connection = new Disconnected();
         inspections.onDisconnected();
         receiver.suspendTransfer();
     }
@@ -136,23 +131,26 @@ public final class OfficeSession implements AutoCloseable {
         if (receiver.isStreaming()) {
             return TIMER_INTERVAL_MILLIS;
         }
-        if (retrying ? !receiver.isReceiving() || nowMillis >= nextReportMillis : nowMillis >= nextRetryMillis) {
+        if (retries.isStepDue(nowMillis, !receiver.isReceiving() || nowMillis >= nextReportMillis)) {
             runRetryStep();
         }
-        if (welcomed == null) {
-            return retrying ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
+        if (!(connection instanceof Welcomed welcomed)) {
+            return retries.isInPass() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
         }
         if (nowMillis >= nextReportMillis) {
             sendStatusIfChanged();
         } else if (welcomed.exceptions().isSending() && !receiver.isReceiving()) {
             welcomed.exceptions().sendChanges(report, nowMillis);
         }
-        return retrying || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
+        return retries.isInPass() || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
     }
 
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
-        return welcomed != null && !receiver.isReceiving() && !inspections.isInspecting() && !hasResumableWork();
+        return connection instanceof Welcomed
+                && !receiver.isReceiving()
+                && !inspections.isInspecting()
+                && !hasResumableWork();
     }
 
     /** Returns whether a change of relay would lose the progress of a transfer or a reconciliation. */
@@ -175,19 +173,21 @@ public final class OfficeSession implements AutoCloseable {
     private void dispatchMessage(Message message) {
         switch (message) {
             case Message.Heartbeat _ -> {}
-            case Message.NewToken newToken -> {
+            case Message.NewToken newToken
+            when connection instanceof Connected connected -> {
                 if (listener.storeToken(Token.parse(newToken.token()))) {
-                    requireNonNull(link).send(newToken);
+                    connected.link().send(newToken);
                 }
             }
-            case Message.Welcome welcome when welcomed == null -> acceptWelcome(welcome);
+            case Message.Welcome welcome
+            when connection instanceof AwaitingWelcome(RelayLink link) -> acceptWelcome(welcome, link);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
             when receiver.isReceiving()
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
             case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit.to());
             case Message.RetryParked _ -> {
-                nextRetryMillis = getNowMillis();
+                retries.requestPass(getNowMillis());
                 if (!receiver.isStreaming()) {
                     runRetryStep();
                 }
@@ -204,12 +204,12 @@ public final class OfficeSession implements AutoCloseable {
         }
     }
 
-    private void acceptWelcome(Message.Welcome welcome) {
+    private void acceptWelcome(Message.Welcome welcome, RelayLink link) {
         Schema schema = welcome.schema() != null ? welcome.schema() : database.getSchema();
         if (schema == null) {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
-        welcomed = new Welcomed(requireNonNull(link), schema, new ExceptionReporter(database, link));
+        connection = new Welcomed(link, schema, new ExceptionReporter(database, link));
         sendStatusIfChanged();
     }
 
@@ -240,29 +240,26 @@ public final class OfficeSession implements AutoCloseable {
             if (!receiver.isReceiving()) {
                 receiver.discardTransfer();
             }
-            Welcomed connection = requireWelcomed();
-            inspections.openInspection(request, connection.schema(), connection.link());
+            Welcomed welcomed = requireWelcomed();
+            inspections.openInspection(request, welcomed.schema(), welcomed.link());
         }
         inspections.submitQuery(request.query());
     }
 
-    /** Runs one bounded step of a pass over the exceptions, so that deliveries continue between the steps. */
     private void runRetryStep() {
-        if (!retrying) {
-            boolean large = report.countExceptions() > ExceptionReporter.PAGE_ENTRY_COUNT;
-            nextRetryMillis = getNowMillis() + (large ? LARGE_RETRY_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
-        }
-        // A step that throws ends the pass.
-        retrying = false;
-        // A retry would outdate an inspection that omitted the exceptions.
-        retrying = !inspections.isInspectedForMigration() && database.retryExceptions();
+        retries.runStep(getNowMillis(), report.countExceptions());
         sendStatusIfChanged();
+    }
+
+    private boolean retryExceptions() {
+        // A retry would outdate an inspection that omitted the exceptions.
+        return !inspections.isInspectedForMigration() && database.retryExceptions();
     }
 
     private void sendStatusIfChanged() {
         OfficeReport previous = report;
         refreshReport();
-        if (welcomed == null) {
+        if (!(connection instanceof Welcomed welcomed)) {
             return;
         }
         if (!report.position().equals(previous.position())) {
@@ -294,7 +291,7 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     private Welcomed requireWelcomed() {
-        if (welcomed == null) {
+        if (!(connection instanceof Welcomed welcomed)) {
             throw new MalformedDataException("the relay started a delivery or an inspection before Welcome");
         }
         return welcomed;

@@ -1,0 +1,45 @@
+package dev.slicerelay.office;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Schedules the passes over an office's exceptions. A pass consists of bounded steps, so that deliveries continue between
+ * them. Owned by the thread that drives the {@link OfficeSession}.
+ */
+final class RetryScheduler {
+    private static final long INTERVAL_MILLIS = 5_000;
+    private static final long LARGE_LIST_INTERVAL_MILLIS = 25_000;
+
+    private final BooleanSupplier step;
+    private boolean inPass;
+    private long nextPassMillis;
+
+    /** Creates a scheduler of {@code step}, which returns whether its pass has more steps. */
+    RetryScheduler(BooleanSupplier step, long nowMillis) {
+        this.step = step;
+        nextPassMillis = nowMillis + INTERVAL_MILLIS;
+    }
+
+    boolean isInPass() {
+        return inPass;
+    }
+
+    /** Returns whether a pass is due, or one has begun and {@code mayContinuePass} is true. */
+    boolean isStepDue(long nowMillis, boolean mayContinuePass) {
+        return inPass ? mayContinuePass : nowMillis >= nextPassMillis;
+    }
+
+    void requestPass(long nowMillis) {
+        nextPassMillis = nowMillis;
+    }
+
+    void runStep(long nowMillis, long exceptionCount) {
+        if (!inPass) {
+            boolean isLargeList = exceptionCount > ExceptionReporter.PAGE_ENTRY_COUNT;
+            nextPassMillis = nowMillis + (isLargeList ? LARGE_LIST_INTERVAL_MILLIS : INTERVAL_MILLIS);
+        }
+        // A step that throws ends the pass.
+        inPass = false;
+        inPass = step.getAsBoolean();
+    }
+}
