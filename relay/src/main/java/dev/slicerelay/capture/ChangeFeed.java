@@ -27,6 +27,9 @@ public final class ChangeFeed implements AutoCloseable {
     /** The minimum age of the latest horizon before a poll appends another, whatever the number of relays. */
     private static final Duration HORIZON_INTERVAL = Duration.ofMillis(15);
 
+    /** Short, so that the feed reports what it waits for and notices when it is closed. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
@@ -35,9 +38,9 @@ public final class ChangeFeed implements AutoCloseable {
 
     private final Source source;
     private final ChangeSink sink;
-    private final FeedCursor.Context context;
+    private final FeedCursorFactory cursorFactory;
     private final JournalMaintainer maintainer;
-    private final RetryLimit retryLimit = new RetryLimit(FeedCursor.RETRY_TIMEOUT, this::requireOpen);
+    private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final AtomicBoolean rebuildRequested = new AtomicBoolean();
     private volatile @Nullable Thread thread;
@@ -66,7 +69,7 @@ public final class ChangeFeed implements AutoCloseable {
         this.source = source;
         this.sink = sink;
         maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
-        context = new FeedCursor.Context(
+        cursorFactory = new FeedCursorFactory(
                 source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
     }
 
@@ -123,7 +126,8 @@ public final class ChangeFeed implements AutoCloseable {
 
     private FeedCursor prepareCursor(Connection connection) throws SQLException {
         if (!resumePosition.equals(Position.NONE)) {
-            cursor = FeedCursor.resumeSink(context, connection, resumePosition, resumeDefinitionId)
+            cursor = cursorFactory
+                    .resumeSink(connection, resumePosition, resumeDefinitionId)
                     .orElse(null);
             if (cursor == null) {
                 LOG.info(
@@ -135,7 +139,7 @@ public final class ChangeFeed implements AutoCloseable {
         if (rebuildRequested.getAndSet(false) || cursor == null || cursor.needsRebuild()) {
             cursor = null;
             maintainer.beginRebuild(connection);
-            cursor = FeedCursor.rebuildSink(context);
+            cursor = cursorFactory.rebuildSink();
             reachedHorizon = cursor.getHorizonNumber();
             // The first checkpoint is at this horizon or a later one, and may take long to write.
             maintainer.setDurableHorizon(cursor.getHorizonNumber());

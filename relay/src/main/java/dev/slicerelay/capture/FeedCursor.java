@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -8,96 +7,54 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The horizon that a sink has reached under one key graph, and the ways to advance it. Owned by the capture thread. */
 final class FeedCursor {
-    /** Short, so that the feed reports what it waits for and notices when it is closed. */
-    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
 
     private static final Logger LOG = LoggerFactory.getLogger(FeedCursor.class);
     private static final int MAX_HORIZONS_PER_READ = 256;
 
-    private final Context context;
+    private final Source source;
     private final ChangeSink sink;
+    private final Path spillDirectory;
+    private final CopyPreemptions preemptions;
+    private final Runnable cancellationCheck;
     private Definition definition;
     private Horizon horizon;
     private CatalogState state;
     private JournalReader reader;
     private boolean needsRebuild;
 
-    /**
-     * What outlives a cursor.
-     *
-     * @param cancellationCheck throws {@link CancellationException} once the feed is closed
-     */
-    record Context(
+    FeedCursor(
             Source source,
             ChangeSink sink,
             Path spillDirectory,
             CopyPreemptions preemptions,
-            Runnable cancellationCheck) {}
-
-    private FeedCursor(Context context, Definition definition, Horizon horizon, CatalogState state) {
-        this.context = context;
+            Runnable cancellationCheck,
+            Definition definition,
+            Horizon horizon,
+            CatalogState state) {
+        this.source = source;
+        this.sink = sink;
+        this.spillDirectory = spillDirectory;
+        this.preemptions = preemptions;
+        this.cancellationCheck = cancellationCheck;
         this.definition = definition;
         this.horizon = horizon;
         this.state = state;
-        sink = context.sink();
-        reader = new JournalReader(context.source(), definition.schema(), state, context.spillDirectory());
+        reader = new JournalReader(source, definition.schema(), state, spillDirectory);
     }
 
-    /** Returns a cursor for a sink at {@code position}, if the journal continues from there under the same definition. */
-    static Optional<FeedCursor> resumeSink(Context context, Connection connection, Position position, long definitionId)
-            throws SQLException {
-        Definition definition = Installation.readDefinition(context.source());
-        Installation.requireSameOrigin(connection);
-        Optional<Horizon> horizon = Horizons.findHorizon(connection, position);
-        if (horizon.isEmpty() || definition.id() != definitionId) {
-            return Optional.empty();
-        }
-        Optional<FeedCursor> cursor = CatalogState.findState(
-                        connection, horizon.get().catalogStateId())
-                .filter(state -> state.definitionId() == definitionId)
-                .map(state -> new FeedCursor(context, definition, horizon.get(), state));
-        cursor.ifPresent(_ -> context.sink().updateIndexes(definition));
-        return cursor;
-    }
-
-    /** Replaces the sink's content with a copy of all tables at a new horizon. */
-    static FeedCursor rebuildSink(Context context) throws SQLException {
-        long startNanos = System.nanoTime();
-        LongAdder rowCount = new LongAdder();
-        FeedCursor cursor = context.preemptions().runCopy(context.source(), pinned -> {
-            CatalogState state = pinned.getCatalogState();
-            TableCopier copier = new TableCopier(context.source(), pinned);
-            for (int table = 0; table < state.tables().size(); table++) {
-                copier.addRelations(table, state.tables().get(table).leaves().keySet());
-            }
-            LOG.info(
-                    "Copying {} tables at horizon {}",
-                    state.tables().size(),
-                    pinned.getHorizon().getNumber());
-            context.sink().beginRebuild(pinned.getDefinition());
-            copier.copyInParallel((table, images) -> {
-                context.cancellationCheck().run();
-                rowCount.add(images.size());
-                context.sink().loadRows(table, images);
-            });
-            return new FeedCursor(context, pinned.getDefinition(), pinned.getHorizon(), state);
-        });
-        LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        cursor.commitBatch(cursor.horizon);
-        return cursor;
+    /** Commits the copy of all tables that the sink has received at this cursor's horizon. */
+    void commitRebuild() {
+        commitBatch(horizon);
     }
 
     long getHorizonNumber() {
@@ -148,7 +105,7 @@ final class FeedCursor {
     private boolean enterState(Connection connection, long stateId) throws SQLException {
         CatalogState next = CatalogState.findState(connection, stateId)
                 .orElseThrow(() -> new JournalReader.JournalGapException(horizon.position()));
-        Definition latest = Installation.readDefinition(context.source());
+        Definition latest = Installation.readDefinition(source);
         if (latest.id() != definition.id() || !next.continuesState(state)) {
             return false;
         }
@@ -171,13 +128,13 @@ final class FeedCursor {
 
     private void setState(CatalogState next) {
         state = next;
-        reader = new JournalReader(context.source(), definition.schema(), next, context.spillDirectory());
+        reader = new JournalReader(source, definition.schema(), next, spillDirectory);
     }
 
     /** Returns false if it stopped before a batch with an unreadable record. */
     private boolean applyBatches(Connection connection, List<Horizon> horizons) throws SQLException, IOException {
         reader.readBatches(connection, horizons, new BitSet(), batch -> {
-            context.cancellationCheck().run();
+            cancellationCheck.run();
             if (batch.unreadableTables().isEmpty() && batch.horizon().getNumber() == horizon.getNumber() + 1) {
                 beginBatch(batch);
                 commitBatch(batch.horizon());
@@ -191,8 +148,8 @@ final class FeedCursor {
      * by a copy.
      */
     private void copyChangedTables(Connection connection) throws SQLException {
-        context.preemptions()
-                .runCopy(context.source(), pinned -> writePinnedBatch(connection, pinned))
+        preemptions
+                .runCopy(source, pinned -> writePinnedBatch(connection, pinned))
                 .ifPresent(this::commitBatch);
     }
 
@@ -217,7 +174,7 @@ final class FeedCursor {
         }
         // The reader of the old state ignores the records of added partitions, which are copied.
         reader.readBatches(connection, List.of(horizon, pinned.getHorizon()), changedTables, batch -> {
-            try (StagedRows rows = new StagedRows(context.spillDirectory(), context.cancellationCheck())) {
+            try (StagedRows rows = new StagedRows(spillDirectory, cancellationCheck)) {
                 prepareCopier(pinned, batch.unreadableTables()).copyInParallel(rows);
                 adoptDefinition(pinned.getDefinition());
                 beginBatch(batch);
@@ -231,7 +188,7 @@ final class FeedCursor {
 
     /** Returns a copier of {@code replacedTables} and of the added partitions of the other tables. */
     private TableCopier prepareCopier(PinnedHorizon pinned, BitSet replacedTables) throws SQLException {
-        TableCopier copier = new TableCopier(context.source(), pinned);
+        TableCopier copier = new TableCopier(source, pinned);
         for (int table = 0; table < state.tables().size(); table++) {
             Set<Long> leafIds = new HashSet<>(
                     pinned.getCatalogState().tables().get(table).leaves().keySet());

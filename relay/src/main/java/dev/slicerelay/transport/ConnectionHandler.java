@@ -26,20 +26,27 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     private final Channel channel;
     private final ChannelLink link;
-    private final Services services;
+    private final Authenticator authenticator;
+    private final SessionAcceptor sessions;
+    private final AdminHandler admin;
+    private final PendingConnections pending;
 
     private boolean opened;
     private Link.@Nullable Listener listener;
     private @Nullable OfficeAccess access;
 
-    /** What all connections of a server share. */
-    record Services(
-            Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin, PendingConnections pending) {}
-
-    ConnectionHandler(Channel channel, Services services) {
+    ConnectionHandler(
+            Channel channel,
+            Authenticator authenticator,
+            SessionAcceptor sessions,
+            AdminHandler admin,
+            PendingConnections pending) {
         this.channel = channel;
         this.link = new ChannelLink(channel);
-        this.services = services;
+        this.authenticator = authenticator;
+        this.sessions = sessions;
+        this.admin = admin;
+        this.pending = pending;
     }
 
     @Override
@@ -102,13 +109,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     private void handleOpeningMessage(Message message) {
         switch (message) {
             case Message.Probe(int minReadyMillis) -> {
-                link.send(new Message.Heartbeat(services.sessions().hasBeenReady(Duration.ofMillis(minReadyMillis))));
+                link.send(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(minReadyMillis))));
                 link.close();
             }
-            case Message.Hello hello ->
-                services.authenticator().requestRefresh(link, fresh -> acceptOffice(hello, fresh));
+            case Message.Hello hello -> authenticator.requestRefresh(link, fresh -> acceptOffice(hello, fresh));
             case Message.AdminRequest request ->
-                services.authenticator().requestRefresh(link, fresh -> acceptCommand(request, fresh));
+                authenticator.requestRefresh(link, fresh -> acceptCommand(request, fresh));
             default ->
                 throw new MalformedDataException("the first message is "
                         + message.getClass().getSimpleName() + ", expected Hello, Probe or AdminRequest");
@@ -119,28 +125,27 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (!link.isOpen()) {
             return;
         }
-        OfficeAccess candidate = services.authenticator()
-                .createAccess(
-                        hello, channel.attr(CertificateSelector.FINGERPRINT).get());
+        OfficeAccess candidate = authenticator.createAccess(
+                hello, channel.attr(CertificateSelector.FINGERPRINT).get());
         if (!candidate.isValid()) {
             rejectCredential(fresh);
             return;
         }
         access = candidate;
-        services.pending().removeConnection(channel);
+        pending.removeConnection(channel);
         channel.pipeline().get(FrameDecoder.class).allowOfficeFrames();
-        listener = services.sessions().openSession(hello, link);
+        listener = sessions.openSession(hello, link);
         checkAccess();
     }
 
     private void acceptCommand(Message.AdminRequest request, boolean fresh) {
-        if (!services.authenticator().getSettings().matchesCommandSecret(request.secret())) {
+        if (!authenticator.getSettings().matchesCommandSecret(request.secret())) {
             rejectCredential(fresh);
         } else if (link.isOpen()) {
-            services.pending().removeConnection(channel);
+            pending.removeConnection(channel);
             AdminExchange exchange = new AdminExchange(link);
             listener = exchange;
-            exchange.start(services.admin(), request.json());
+            exchange.start(admin, request.json());
         }
     }
 
@@ -148,7 +153,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (access == null || !link.isOpen()) {
             return;
         }
-        if (services.authenticator().isExpired() && services.sessions().isReady()) {
+        if (authenticator.isExpired() && sessions.isReady()) {
             // The relay receives changes but no revocations, so it must not deliver them.
             rejectCredential(false);
         } else if (access.isValid()) {

@@ -37,17 +37,21 @@ public final class RelayServer implements AutoCloseable {
     private final ChannelGroup connections;
     private final Channel listener;
 
-    RelayServer(Endpoint address, ConnectionHandler.Services services) {
+    RelayServer(
+            Endpoint address,
+            Authenticator authenticator,
+            SessionAcceptor sessions,
+            AdminHandler admin,
+            PendingConnections pending) {
         int processorCount = Runtime.getRuntime().availableProcessors();
         handshakeExecutor = Executors.newFixedThreadPool(
                 Math.max(1, processorCount / 2), new DefaultThreadFactory("tls-handshake", true));
-        CertificateSelector certificates = new CertificateSelector(services.authenticator(), handshakeExecutor);
+        CertificateSelector certificates = new CertificateSelector(authenticator, handshakeExecutor);
         eventLoops = new MultiThreadIoEventLoopGroup(
                 processorCount, new DefaultThreadFactory("link", true), NioIoHandler.newFactory());
         connections = new DefaultChannelGroup(eventLoops.next());
-        services.authenticator()
-                .addChangeListener(() -> connections.forEach(
-                        channel -> channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED)));
+        authenticator.addChangeListener(() -> connections.forEach(
+                channel -> channel.pipeline().fireUserEventTriggered(ConnectionHandler.CREDENTIALS_CHANGED)));
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -57,12 +61,12 @@ public final class RelayServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         connections.add(channel);
-                        services.pending().addConnection(channel);
+                        pending.addConnection(channel);
                         channel.pipeline()
                                 .addLast(
                                         certificates.createHandler(channel),
                                         new FrameDecoder(),
-                                        new ConnectionHandler(channel, services));
+                                        new ConnectionHandler(channel, authenticator, sessions, admin, pending));
                     }
                 })
                 .bind(address.resolveAddress())
@@ -78,7 +82,7 @@ public final class RelayServer implements AutoCloseable {
     public static RelayServer start(
             Endpoint address, Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin) {
         PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
-        return new RelayServer(address, new ConnectionHandler.Services(authenticator, sessions, admin, pending));
+        return new RelayServer(address, authenticator, sessions, admin, pending);
     }
 
     public int getPort() {

@@ -73,11 +73,10 @@ final class ServerFixture implements AutoCloseable {
         authenticator = Authenticator.start(source);
         server = new RelayServer(
                 new Endpoint("127.0.0.1", 0),
-                new ConnectionHandler.Services(
-                        authenticator,
-                        new EchoAcceptor(),
-                        (json, parts) -> adminHandler.handleRequest(json, parts),
-                        pending));
+                authenticator,
+                new EchoAcceptor(),
+                (json, parts) -> adminHandler.handleRequest(json, parts),
+                pending);
     }
 
     Endpoint getEndpoint() {
