@@ -76,7 +76,9 @@ final class CatalogReader {
                         relation.namespace,
                         relation.name,
                         refusals.get(id),
+                        relation.isView || id != relation.rootId,
                         relation.inherited,
+                        relation.parentIds,
                         columns.getOrDefault(id, List.of()),
                         indexes.getOrDefault(id, List.of()),
                         references.getOrDefault(id, List.of()))));
@@ -108,16 +110,17 @@ final class CatalogReader {
                 row.getLong("root_id"),
                 row.getString("nspname"),
                 row.getString("relname"),
+                row.getBoolean("is_view"),
                 row.getBoolean("inherited"),
+                List.of((Long[]) row.getArray("parent_ids").getArray()),
                 readRefusal(row));
     }
 
     private static @Nullable String readRefusal(ResultSet row) throws SQLException {
-        String kind = row.getString("relkind");
-        if (kind.equals("v") || kind.equals("m")) {
+        if (row.getBoolean("is_view")) {
             return "is a view, whose changes fire no trigger; write rules for its base tables";
         }
-        if (kind.equals("f")) {
+        if (row.getBoolean("is_foreign")) {
             return "is a foreign table, whose remote changes fire no trigger; copy its rows into an ordinary table";
         }
         if (row.getBoolean("unlogged")) {
@@ -223,6 +226,8 @@ final class CatalogReader {
             long rootId,
             String namespace,
             String name,
+            boolean isView,
             boolean inherited,
+            List<Long> parentIds,
             @Nullable String refusal) {}
 }

@@ -1,5 +1,7 @@
 package dev.slicerelay.rules;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,28 @@ final class ExcludedColumns {
                         "column " + table.getColumn(columnId).name() + " of table " + table.getDisplayName()
                                 + " cannot be excluded, because " + dependent
                                 + " needs it; remove it from exclude_columns");
+            }
+        }
+    }
+
+    /** Fails if {@code table} inherits an excluded column and does not exclude it too. */
+    void requireInheritedExcluded(Catalog catalog, SourceTable table) {
+        Deque<Long> ancestorIds = new ArrayDeque<>(table.parentIds());
+        while (!ancestorIds.isEmpty()) {
+            SourceTable ancestor = catalog.getTable(ancestorIds.remove());
+            ancestorIds.addAll(ancestor.parentIds());
+            for (SourceColumn column : ancestor.columns()) {
+                Integer line = lines.get(new ColumnId(ancestor.id(), column.id()));
+                if (line != null
+                        && table.columns().stream()
+                                .anyMatch(
+                                        own -> own.name().equals(column.name()) && !containsColumn(table, own.id()))) {
+                    throw new RulesException(
+                            line,
+                            "table " + table.getDisplayName() + " inherits the excluded column " + column.name()
+                                    + " from table " + ancestor.getDisplayName()
+                                    + "; list it under the exclude_columns of both, and run \"slicerelay init\"");
+                }
             }
         }
     }

@@ -131,6 +131,13 @@ final class NameResolver {
         ExcludedColumns excluded = new ExcludedColumns();
         for (RulesFile.Exclusion exclusion : exclusions) {
             SourceTable table = resolveTable(exclusion.table());
+            if (table.isViewOrPartition()) {
+                throw new RulesException(
+                        exclusion.table().line(),
+                        "table " + table.getDisplayName()
+                                + " is a view or a partition, so its exclude_columns would have no effect; list them under the base table or the"
+                                + " partitioned table" + getRerunHint());
+            }
             Optional<BoundTable> binding = findBinding(exclusion.table(), table).filter(_ -> followsBindings);
             if (followsBindings && binding.isEmpty() && !exclusion.columns().isEmpty()) {
                 requireUnchangedColumns(exclusion.table(), table);

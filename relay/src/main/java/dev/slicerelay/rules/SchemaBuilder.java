@@ -135,6 +135,7 @@ final class SchemaBuilder {
         requireCapturable(table, origin);
         requireDistinctOfficeNames(table, origin);
         requireStableValues(table, origin);
+        excluded.requireInheritedExcluded(catalog, table);
         for (Reference key : table.references()) {
             String description = "foreign key " + key.name();
             excluded.requireIncluded(table, key.childColumnIds(), description);

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  * A relation in the source's catalog. Column lists hold attribute numbers.
  *
  * @param refusal why the relation cannot be captured, with the fix; null if it can
+ * @param isViewOrPartition whether its rows can be replicated only under another table's name
  * @param inherited whether it has inheritance children, which are not partitions
+ * @param parentIds the tables from which it directly inherits
  * @param references the foreign keys of the table and of its partitions
  */
 record SourceTable(
@@ -16,7 +18,9 @@ record SourceTable(
         String namespace,
         String name,
         @Nullable String refusal,
+        boolean isViewOrPartition,
         boolean inherited,
+        List<Long> parentIds,
         List<SourceColumn> columns,
         List<Index> indexes,
         List<Reference> references) {

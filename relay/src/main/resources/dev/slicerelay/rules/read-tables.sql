@@ -7,7 +7,10 @@ WITH RECURSIVE tree(id, root_id) AS (
     JOIN pg_inherits i ON i.inhparent = tree.id
     JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
 )
-SELECT tree.id, tree.root_id, n.nspname, c.relname, c.relkind,
+SELECT tree.id, tree.root_id, n.nspname, c.relname,
+       c.relkind IN ('v', 'm') AS is_view,
+       c.relkind = 'f' AS is_foreign,
+       ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = c.oid AND NOT c.relispartition) AS parent_ids,
        c.relpersistence = 'u' AS unlogged,
        c.relkind = 'r' AND c.oid IN (SELECT inhparent FROM pg_inherits) AS inherited,
        -- The column conperiod exists from PostgreSQL 18.

@@ -147,6 +147,38 @@ final class RulesCompilerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE item (LIKE product INCLUDING ALL) PARTITION BY LIST (code); ALTER TABLE item ATTACH PARTITION product DEFAULT",
+                """
+    CREATE TABLE item (LIKE product INCLUDING ALL); DROP TABLE product CASCADE; CREATE VIEW product AS TABLE item;
+    ALTER TABLE invoice ADD FOREIGN KEY (code) REFERENCES item
+    """
+            })
+    void refusesExclusionOnViewOrPartition(String script) {
+        assertThatThrownBy(() -> recompileAfter(script))
+                .hasMessageContainingAll("line 6", "is a view or a partition", "slicerelay init");
+        assertThatThrownBy(() -> fixture.compileRules(RULES)).hasMessageContaining("is a view or a partition");
+    }
+
+    @Test
+    void refusesInheritanceChildThatWouldSendExcludedColumn() throws SQLException {
+        fixture.executeScript(
+                "CREATE TABLE food () INHERITS (product); CREATE TABLE fruit (PRIMARY KEY (code)) INHERITS (food)");
+        String rules = "  - {table: fruit, all_offices: true}\ntables:\n  product: {exclude_columns: [cost]}\n";
+
+        assertThatThrownBy(() -> fixture.compileRules(rules))
+                .hasMessageContainingAll("line 5", "table fruit inherits the excluded column cost from table product");
+        assertThat(getTable(
+                                fixture.compileRules(rules + "  fruit: {exclude_columns: [cost]}")
+                                        .definition(),
+                                "fruit")
+                        .columns())
+                .extracting(Column::name)
+                .containsExactly("code", "price");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "ALTER TABLE product ADD cost int"})
     void refusesStaleExcludedNameAtInit(String script) throws SQLException {
         fixture.executeScript("ALTER TABLE product RENAME cost TO old_cost;" + script);
