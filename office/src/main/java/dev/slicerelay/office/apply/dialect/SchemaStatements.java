@@ -26,6 +26,14 @@ public abstract class SchemaStatements {
     /** Creates a table with its primary key. Other columns are nullable, because the source has checked them. */
     public abstract void createTable(Table table) throws SQLException;
 
+    /** Returns whether {@code table} is the captured table with the object id {@code sourceTableId}, not a copy of it. */
+    public boolean isSourceTable(TableName table, long sourceTableId) throws SQLException {
+        return false;
+    }
+
+    /** Returns whether DROP TABLE would silently remove or invalidate a local index, constraint, trigger or view. */
+    public abstract boolean hasLocalObjects(TableName table) throws SQLException;
+
     public abstract void renameTable(TableName from, TableName to) throws SQLException;
 
     /** Returns whether a change from {@code from} to {@code to} changes the stored values or the declared type. */

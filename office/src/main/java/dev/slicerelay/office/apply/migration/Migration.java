@@ -105,8 +105,12 @@ public final class Migration {
         }
         if (stored != null && !stored.equals(schema)) {
             objects.dropObsoleteObjects(findLocalTables(catalog, stored.tables()));
-            removeTables(
-                    findLocalTables(catalog, schemaMapping.listRemovedTables()).reversed());
+            for (Table table : schemaMapping.listRemovedTables().reversed()) {
+                LocalTable local = catalog.findTable(dialect.getTableName(table));
+                if (local != null) {
+                    removeTable(table, local);
+                }
+            }
             renameTables(mappings);
         }
         for (TableMapping mapping : mappings) {
@@ -236,28 +240,29 @@ public final class Migration {
                 .toList();
     }
 
-    /** A table that the user made, or that local objects need, stays as a local table with only its referenced rows. */
-    private void removeTables(List<LocalTable> tables) throws SQLException {
-        for (LocalTable table : tables) {
-            String name = table.name().toSql();
-            List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
-                    .filter(key -> !key.child().equals(table.name()))
-                    .toList();
-            if (table.managed()
-                    && keys.isEmpty()
-                    && dialect.runInSavepoint(() -> session.executeSql("DROP TABLE " + name)) == null) {
-                continue;
-            }
-            session.executeSql("DELETE FROM " + name + " AS p WHERE true"
-                    + SqlText.joinEach(
-                            keys,
-                            "",
-                            key -> " AND NOT EXISTS (SELECT 1 FROM "
-                                    + key.child().toSql() + " c WHERE " + key.formatJoin("c") + ")"));
-            LOG.warn(
-                    "Table {} is no longer replicated. It remains as a local table with the rows that local rows reference",
-                    table.name());
+    /** A table that the user made or extended, or that local objects need, stays with only its referenced rows. */
+    private void removeTable(Table previous, LocalTable table) throws SQLException {
+        String name = table.name().toSql();
+        List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
+                .filter(key -> !key.child().equals(table.name()))
+                .toList();
+        if (table.managed()
+                && keys.isEmpty()
+                && table.columns().size() <= previous.columns().size()
+                && !statements.hasLocalObjects(table.name())
+                && dialect.runInSavepoint(() -> session.executeSql("DROP TABLE " + name)) == null) {
+            return;
         }
+        objects.markReplicated(table);
+        session.executeSql("DELETE FROM " + name + " AS p WHERE true"
+                + SqlText.joinEach(
+                        keys,
+                        "",
+                        key -> " AND NOT EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE "
+                                + key.formatJoin("c") + ")"));
+        LOG.warn(
+                "Table {} is no longer replicated. It remains as a local table with the rows that local rows reference",
+                table.name());
     }
 
     /** Renames through temporary names, since tables may have swapped theirs. */

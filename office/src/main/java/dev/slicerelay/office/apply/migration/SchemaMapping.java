@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
@@ -85,6 +86,9 @@ public final class SchemaMapping {
         if (local == null || isNameReused) {
             return null;
         }
+        if (previous == null) {
+            requireAdoptable(table, local);
+        }
         Table known = previous == null ? table : previous;
         Map<Column, Column> previousColumns = matchElements(
                 known.columns(), table.columns(), sameCatalog && known.id() == table.id(), Column::id, Column::name);
@@ -97,6 +101,21 @@ public final class SchemaMapping {
                 !key.stream().map(ColumnMapping::previous).toList().equals(known.getColumns(known.keyColumns()));
         boolean reloaded = (keyChanged || key.stream().anyMatch(ColumnMapping::retyped)) && !isValidKey(local, key);
         return new TableMapping(table, previous, local, columns, keyChanged, reloaded);
+    }
+
+    /** Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. */
+    private void requireAdoptable(Table table, LocalTable local) throws SQLException {
+        if (dialect.getSchemaStatements().isSourceTable(local.name(), table.id())) {
+            throw new OfficeDatabaseException("the office database is the source itself, and a delivery would delete"
+                    + " other offices' rows from table " + local.name() + "; give the office its own database");
+        }
+        if (!storedTables.isEmpty()
+                && !SchemaObjects.wasReplicated(local)
+                && dialect.getSession().hasRows("SELECT 1 FROM " + local.name().toSql())) {
+            throw new OfficeDatabaseException(
+                    "the source now replicates table " + local.name()
+                            + ", which would overwrite the rows of the local table of that name; rename or empty the local table");
+        }
     }
 
     private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {

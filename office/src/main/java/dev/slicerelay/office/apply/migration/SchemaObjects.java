@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 final class SchemaObjects {
     private static final String INDEX_PREFIX = SqlText.OWN_PREFIX + "index_";
 
+    private static final String MARKER_PREFIX = INDEX_PREFIX + "replicated_";
+
     private final Dialect dialect;
     private final Schema schema;
 
@@ -49,7 +51,22 @@ final class SchemaObjects {
         this.schema = schema;
     }
 
-    /** Drops the objects of {@code tables} that the schema does not have. */
+    /** Returns whether the office created {@code table}, or has passed it to {@link #markReplicated}. */
+    static boolean wasReplicated(LocalTable table) {
+        return table.managed()
+                || table.indexes().stream().anyMatch(index -> index.name().startsWith(MARKER_PREFIX));
+    }
+
+    /** Distinguishes a formerly replicated table from a local one, by an index that has no entries. */
+    void markReplicated(LocalTable table) throws SQLException {
+        if (!table.managed()) {
+            dialect.getSession()
+                    .executeSql("CREATE INDEX IF NOT EXISTS " + formatName(MARKER_PREFIX, List.of(table.name()))
+                            + " ON " + table.name().toSql() + " ((1 + 0)) WHERE false");
+        }
+    }
+
+    /** Drops the objects of {@code tables} that the schema does not have, except unique indexes that local keys need. */
     void dropObsoleteObjects(List<LocalTable> tables) throws SQLException {
         Set<String> names = new HashSet<>();
         schema.foreignKeys().forEach(key -> names.add(getForeignKeyName(schema, key)));
@@ -63,9 +80,13 @@ final class SchemaObjects {
                 }
             }
         }
+        LocalCatalog catalog = dialect.readCatalog();
         for (LocalTable table : tables) {
             for (LocalIndex index : table.indexes()) {
-                if (index.name().startsWith(INDEX_PREFIX) && !names.contains(index.name())) {
+                boolean isReferenced = index.unique()
+                        && catalog.getForeignKeysTo(table.name()).stream()
+                                .anyMatch(key -> table.isSameSet(index.columns(), key.parentColumns()));
+                if (index.name().startsWith(INDEX_PREFIX) && !names.contains(index.name()) && !isReferenced) {
                     dialect.getSession().executeSql(index.formatDropStatement(table.name()));
                 }
             }

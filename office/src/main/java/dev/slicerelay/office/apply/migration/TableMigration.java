@@ -70,6 +70,13 @@ final class TableMigration {
     }
 
     private void removeColumn(String column) throws SQLException {
+        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
+            if (local.findIndex(key.parentColumns(), column) >= 0) {
+                throw new OfficeDatabaseException(
+                        "column " + column + " of table " + name + " is no longer replicated, but table " + key.child()
+                                + " references it; drop that foreign key");
+            }
+        }
         SQLException error = dialect.runInSavepoint(() -> statements.dropColumn(name, column));
         if (error != null) {
             LOG.warn(

@@ -35,6 +35,20 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean isSourceTable(TableName table, long sourceTableId) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgrelid::bigint = ?"
+                        + " AND starts_with(tgname, 'slicerelay_capture_')",
+                table.toSql(),
+                sourceTableId);
+    }
+
+    @Override
+    public boolean hasLocalObjects(TableName table) throws SQLException {
+        return session.hasRows(SqlText.loadResource("postgres/local-objects"), table.toSql());
+    }
+
+    @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
         if (!from.namespace().equals(to.namespace())) {
             createNamespace(to.namespace());

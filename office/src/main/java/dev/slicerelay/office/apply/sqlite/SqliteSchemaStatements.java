@@ -42,6 +42,22 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean hasLocalObjects(TableName table) throws SQLException {
+        // SQLite records no dependencies, but a rename edits every object that names the table. It fails on any invalid
+        // view.
+        TableName probe = new TableName("", SqlText.OWN_PREFIX + "probe");
+        session.executeSql("SAVEPOINT probe");
+        boolean hasObjects = dialect.runInSavepoint(() -> renameTable(table, probe)) != null
+                || session.hasRows(
+                        "SELECT 1 FROM sqlite_schema WHERE instr(sql, ?) AND instr(name, ?) <> 1",
+                        probe.toSql(),
+                        SqlText.OWN_PREFIX);
+        session.executeSql("ROLLBACK TO probe");
+        session.executeSql("RELEASE probe");
+        return hasObjects;
+    }
+
+    @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
         alterTable(from, "RENAME TO " + to.toSql());
     }

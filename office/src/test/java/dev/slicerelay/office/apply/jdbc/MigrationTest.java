@@ -7,6 +7,8 @@ import dev.slicerelay.model.Schema;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MigrationTest extends OfficeTestBase {
     private static final String ITEM = "item: id integer; code text unique; name text";
@@ -175,6 +177,83 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void refusesToOverwriteLocalTableWithTheNameOfANewTable() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE note (id integer PRIMARY KEY, body text)", "INSERT INTO note VALUES (1, 'local')");
+        selectSchema(ITEM, PART, "note: id integer; body text");
+
+        assertThatThrownBy(() -> office.reconcileRows("note|2|central"))
+                .hasMessageContainingAll("note", "rename or empty the local table");
+        assertThatThrownBy(() -> office.deliverChanges("+note|1|central")).hasMessageContaining("rename or empty");
+
+        office.executeSql("ALTER TABLE note RENAME TO own_note");
+        office.reconcileRows("note|2|central");
+
+        assertThat(office.queryRows("SELECT body FROM own_note UNION ALL SELECT body FROM note"))
+                .containsExactly("local", "central");
+    }
+
+    @Test
+    void replicatesAgainToUserTableThatKeptReferencedRows() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE tag (id integer PRIMARY KEY)", "CREATE TABLE note (tag_id integer REFERENCES tag)");
+        for (int round = 0; round < 3; round++) {
+            selectSchema(ITEM, PART);
+            office.reconcileRows();
+            selectSchema(ITEM, PART, "tag: id integer");
+
+            assertThat(office.reconcileRows("tag|1", "tag|2")).isEqualTo(round == 0 ? 2 : 1);
+
+            office.executeSql("INSERT INTO note VALUES (1)");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE VIEW names AS SELECT name FROM item",
+                "ALTER TABLE item ADD COLUMN shelf text",
+                "CREATE INDEX by_name ON item (name)"
+            })
+    void keepsRemovedTableThatHasLocalObjects(String addition) throws SQLException {
+        office.executeSql(addition);
+        selectSchema("other#9: id integer");
+        office.reconcileRows("other|1");
+        selectSchema("other#9: serial integer");
+
+        assertThat(office.reconcileRows("other|1")).isZero();
+        assertThat(office.queryRows("SELECT name FROM item")).isEmpty();
+        assertThatThrownBy(() -> office.queryRows("SELECT * FROM part")).hasMessageContaining("part");
+    }
+
+    @Test
+    void keepsUniqueIndexThatALocalForeignKeyNeeds() throws SQLException {
+        addLocalReferenceToCode();
+        selectSchema("item: id integer; code text; name text", PART);
+        office.reconcileRows(ROWS);
+        office.deliverChanges("-item|2");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT id FROM item JOIN stock USING (code)"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void refusesToDropColumnThatALocalForeignKeyReferences() throws SQLException {
+        addLocalReferenceToCode();
+        selectSchema("item: id integer; name#3 text", PART);
+
+        assertThatThrownBy(() -> office.reconcileRows("item|1|Apple"))
+                .hasMessageContainingAll("column code", "stock", "drop that foreign key");
+        assertThat(office.queryRows("SELECT code FROM stock")).containsExactly("a");
+
+        office.executeSql("DROP TABLE stock");
+        office.reconcileRows("item|1|Apple");
+
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|Apple");
+    }
+
+    @Test
     void parksRefusedRowsAgainUnderTheNewSchema() throws SQLException {
         office.addRefusal("item", "INSERT", "true");
         office.deliverChanges("+item|3|c|Corn");
@@ -199,6 +278,12 @@ class MigrationTest extends OfficeTestBase {
 
     private void selectSchema(String... tables) {
         office.setSchema(TestSchemas.parseSchema(tables));
+    }
+
+    private void addLocalReferenceToCode() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE stock (code text REFERENCES item (code) ON UPDATE CASCADE)",
+                "INSERT INTO stock VALUES ('a')");
     }
 
     private void addLocalColumn() throws SQLException {

@@ -44,6 +44,20 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void refusesTheSourceAsItsDatabase() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE stock (id integer PRIMARY KEY)",
+                "INSERT INTO stock VALUES (1), (2)",
+                "CREATE TRIGGER slicerelay_capture_1 BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
+        String tableId = office.queryRows("SELECT 'stock'::regclass::oid").getFirst();
+        office.setSchema(TestSchemas.parseSchema("stock#" + tableId + ": id integer"));
+
+        assertThatThrownBy(() -> office.reconcileRows("stock|1")).hasMessageContaining("is the source itself");
+        assertThatThrownBy(() -> office.deliverChanges("-stock|2")).hasMessageContaining("is the source itself");
+        assertThat(office.queryRows("SELECT id FROM stock")).containsExactly("1", "2");
+    }
+
+    @Test
     void loadsColumnThatWasRetypedLocally() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("stock: id bigint; quantity bigint"));
         office.deliverChanges("+stock|0|7");
