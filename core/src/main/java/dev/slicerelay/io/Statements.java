@@ -16,6 +16,17 @@ public final class Statements {
         return '"' + identifier.replace("\"", "\"\"") + '"';
     }
 
+    /** Converts ASCII letters to lower case. Neither PostgreSQL under UTF-8 nor SQLite folds other letters in identifiers. */
+    public static String foldAsciiCase(String identifier) {
+        char[] characters = identifier.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            if (characters[index] <= 'Z') {
+                characters[index] = Character.toLowerCase(characters[index]);
+            }
+        }
+        return new String(characters);
+    }
+
     public static void bindParameters(PreparedStatement statement, @Nullable Object... parameters) throws SQLException {
         for (int index = 0; index < parameters.length; index++) {
             statement.setObject(index + 1, parameters[index]);

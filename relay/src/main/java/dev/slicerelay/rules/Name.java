@@ -6,20 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table name, column name or key as written in the rules file, with its line. */
 record Name(String text, int line) {
-    private static final Pattern ASCII_UPPER_CASE = Pattern.compile("[A-Z]+");
-
-    /** Folds case as SQLite does, which is in ASCII only. */
-    static String foldAsciiCase(String identifier) {
-        return ASCII_UPPER_CASE
-                .matcher(identifier)
-                .replaceAll(match -> match.group().toLowerCase(Locale.ROOT));
-    }
 
     /** Returns the candidate with exactly this name, or else the only one that matches case-insensitively. */
     <T> Optional<T> findMatch(Collection<T> candidates, Function<T, String> getName) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.Statements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,7 @@ final class PredicateTokens {
 
     /** Returns the current token in lower case, or the empty string at the end. */
     String peekText() {
-        return index < texts.size() ? Name.foldAsciiCase(texts.get(index)) : "";
+        return index < texts.size() ? Statements.foldAsciiCase(texts.get(index)) : "";
     }
 
     String readText() {

@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.PostgresText;
@@ -203,7 +204,7 @@ final class SchemaBuilder {
     }
 
     private void requireDistinctOfficeNames(SourceTable table, Origin origin) {
-        String name = Name.foldAsciiCase(table.getDisplayName());
+        String name = Statements.foldAsciiCase(table.getDisplayName());
         if (name.startsWith("_slicerelay") || name.startsWith("sqlite_")) {
             throw origin.createError(
                     table, "starts with _slicerelay or sqlite_, which office databases reserve; rename it");
@@ -215,7 +216,7 @@ final class SchemaBuilder {
         }
         Map<String, String> columnNames = new HashMap<>();
         getIncludedColumns(table).forEach(column -> {
-            String otherColumn = columnNames.put(Name.foldAsciiCase(column.name()), column.name());
+            String otherColumn = columnNames.put(Statements.foldAsciiCase(column.name()), column.name());
             if (otherColumn != null) {
                 throw origin.createError(
                         table,

@@ -30,7 +30,7 @@ public final class SqliteBackend implements Backend {
     private static final int WRITER_CACHE_KIB = 1024;
 
     private static final int READER_CACHE_KIB = 256;
-    private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.51.3");
+    private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.53");
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -57,13 +57,15 @@ public final class SqliteBackend implements Backend {
         }
     }
 
-    /** An embedding application's dependency management may replace the driver. {@link WalCheckpointer} would expose its WAL-reset bug. */
+    /**
+     * An embedding application's dependency management may replace the driver. Migrations need DROP NOT NULL, and {@link
+     * WalCheckpointer} would expose the WAL-reset bug of the versions before 3.51.3.
+     */
     static void requireSafeDriver(String version) {
         if (version.matches("[0-9.]+")
                 && ModuleDescriptor.Version.parse(version).compareTo(MIN_DRIVER_VERSION) < 0) {
             throw new ConfigurationException(
-                    "sqlite-jdbc " + version + " can corrupt a database during a concurrent checkpoint; use version "
-                            + MIN_DRIVER_VERSION + " or later");
+                    "sqlite-jdbc " + version + " is not supported; use version " + MIN_DRIVER_VERSION + " or later");
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -18,6 +19,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.nio.charset.Charset;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import org.sqlite.SQLiteException;
 
 /** Transactions and errors of a SQLite office database. */
 final class SqliteDialect implements Dialect {
+    static final Comparator<String> NAME_ORDER = Comparator.comparing(Statements::foldAsciiCase);
     private static final Pattern TRIGGER_ROLLBACK =
             Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
@@ -95,7 +98,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public LocalCatalog readCatalog() throws SQLException {
-        return new LocalCatalog(session, "sqlite", String.CASE_INSENSITIVE_ORDER);
+        return new LocalCatalog(session, "sqlite", NAME_ORDER);
     }
 
     @Override

@@ -88,7 +88,11 @@ final class SqliteSchemaStatements extends SchemaStatements {
         SqliteTableDefinition definition = readDefinition(table);
         definition.setColumnType(column.name(), getColumnType(column));
         rebuildTable(
-                table, definition, name -> name.equalsIgnoreCase(column.name()) ? expression : SqlText.quoteName(name));
+                table,
+                definition,
+                name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
+                        ? expression
+                        : SqlText.quoteName(name));
     }
 
     @Override

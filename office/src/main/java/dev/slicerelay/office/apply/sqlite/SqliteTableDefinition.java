@@ -124,7 +124,7 @@ final class SqliteTableDefinition {
 
     void setColumnType(String columnName, String type) {
         List<String> tokens = elements.stream()
-                .filter(element -> unquoteName(element.getFirst()).equalsIgnoreCase(columnName))
+                .filter(element -> SqliteDialect.NAME_ORDER.compare(unquoteName(element.getFirst()), columnName) == 0)
                 .findFirst()
                 .orElseThrow();
         int collation = findKeyword(tokens, "COLLATE");

@@ -93,6 +93,17 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void distinguishesNamesThatOnlyUnicodeCaseFoldingEquates() throws SQLException {
+        selectSchema(ITEM, PART, "kir: id integer; sıra integer; sira integer", "kır: id integer");
+        office.reconcileRows("kir|1|2|3", "kır|4");
+
+        selectSchema(ITEM, PART, "kir: id integer; sıra integer; sira text", "kır: id integer");
+
+        assertThat(office.reconcileRows("kir|1|2|3", "kır|4")).isZero();
+        assertThat(office.queryRows("SELECT * FROM kir, kır")).containsExactly("1|2|3|4");
+    }
+
+    @Test
     void changesExceptionVersionWhenMigrationClearsLastException() throws SQLException {
         office.addRefusal("item", "INSERT", "new.code = 'bad'");
         office.deliverChanges("+item|3|bad|Corn");
