@@ -2,6 +2,7 @@ package dev.slicerelay.source;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,7 +31,7 @@ public final class Source implements AutoCloseable {
         this.url = url;
         properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay");
-        properties.putIfAbsent("tcpKeepAlive", "true");
+        KeepAliveSocketFactory.configureDriver(properties);
         properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
         properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
         pool.setPoolName("source");

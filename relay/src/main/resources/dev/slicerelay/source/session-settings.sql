@@ -25,4 +25,5 @@ SET tcp_keepalives_interval = 5;
 SET tcp_keepalives_count = 3;
 -- transaction_timeout exists since PostgreSQL 17.
 SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
-SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply';
+SELECT set_config('synchronous_commit',
+    CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false);

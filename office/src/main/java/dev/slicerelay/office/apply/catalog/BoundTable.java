@@ -96,8 +96,12 @@ public final class BoundTable {
             keyMatches.add(new Lookup.Match(
                     match.expression(), match.castType(), keyMatches.size(), match.valueColumn(), false));
         }
-        rowLookup =
-                new Lookup(SqlText.joinEach(columnMatches, ", ", Lookup.Match::expression), sqlName, keyMatches, true);
+        rowLookup = new Lookup(
+                SqlText.joinEach(
+                        columnMatches, ", ", match -> codec.formatOutput(match.valueColumn(), match.expression())),
+                sqlName,
+                keyMatches,
+                true);
         sizeLookup = new Lookup(formatSizes(columnMatches), sqlName, keyMatches, true);
         rowDecoder = codec.createDecoder(schema, index, indexes);
         if (!exactTypes) {

@@ -64,6 +64,8 @@ public final class LocalCatalog {
                             result.getString(3),
                             result.getBoolean(4),
                             result.getBoolean(5),
+                            result.getBoolean(6),
+                            result.getString(7),
                             new ArrayList<>(),
                             new ArrayList<>(),
                             nameOrder));

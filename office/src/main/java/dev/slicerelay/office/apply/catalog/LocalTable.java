@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  *
  * @param definition SQLite's CREATE TABLE statement; empty in PostgreSQL
  * @param managed whether the office process created the table, as opposed to the user
+ * @param inheritanceChild the SQL name of a table that inherits from this one and is no partition, or empty
  * @param nameOrder compares identifiers as the database does
  */
 public record LocalTable(
@@ -21,6 +22,8 @@ public record LocalTable(
         String definition,
         boolean managed,
         boolean hasTriggers,
+        boolean hasRules,
+        String inheritanceChild,
         List<LocalColumn> columns,
         List<LocalIndex> indexes,
         Comparator<String> nameOrder) {
@@ -46,7 +49,16 @@ public record LocalTable(
     }
 
     public LocalTable copyTable() {
-        return new LocalTable(name, definition, managed, hasTriggers, columns, new ArrayList<>(indexes), nameOrder);
+        return new LocalTable(
+                name,
+                definition,
+                managed,
+                hasTriggers,
+                hasRules,
+                inheritanceChild,
+                columns,
+                new ArrayList<>(indexes),
+                nameOrder);
     }
 
     public Optional<LocalColumn> findColumn(String columnName) {

@@ -38,6 +38,11 @@ public abstract class ValueCodec {
     /** Returns whether a local column of {@code localType} is known to return every value of {@code column} intact. */
     public abstract boolean isExactType(Column column, String localType);
 
+    /** Returns the output expression of a query that reads {@code expression} as a value of {@code column}. */
+    public String formatOutput(Column column, String expression) {
+        return expression;
+    }
+
     public final @Nullable Object encodeValue(Column column, Row row, int index) {
         if (row.isNull(index)) {
             return null;

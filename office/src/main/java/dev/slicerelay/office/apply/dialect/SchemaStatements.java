@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 
 /** The DDL of an office database. This class has the statements that both dialects share. */
 public abstract class SchemaStatements {
@@ -47,6 +48,9 @@ public abstract class SchemaStatements {
     /** Precedes all DDL of a transaction that calls {@link #retypeColumn}. */
     public void prepareRetype() throws SQLException {}
 
+    /** Follows {@link #prepareRetype}, and precedes all DDL that blocks the readers of {@code tables}. */
+    public void lockTables(Set<TableName> tables) throws SQLException {}
+
     public abstract void retypeColumn(TableName table, Column column, String expression) throws SQLException;
 
     public abstract void dropPrimaryKey(TableName table) throws SQLException;
@@ -69,6 +73,10 @@ public abstract class SchemaStatements {
 
     public void dropColumn(TableName table, String columnName) throws SQLException {
         alterTable(table, "DROP COLUMN " + SqlText.quoteName(columnName));
+    }
+
+    public void clearColumn(TableName table, String columnName) throws SQLException {
+        session.executeSql("UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL");
     }
 
     public final void addColumn(TableName table, Column column) throws SQLException {

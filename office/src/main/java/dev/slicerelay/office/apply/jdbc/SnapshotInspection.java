@@ -10,10 +10,10 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
-import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -120,8 +120,11 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
             throws SQLException {
         RowReader row = new RowReader(mapping.table().columns());
         long[] rowCount = new long[1];
-        String sql = "SELECT " + SqlText.joinEach(mapping.columns(), ", ", ColumnMapping::expression) + " FROM "
-                + mapping.local().name().toSql();
+        ValueCodec codec = reader.getRowStatements().getCodec();
+        String sql = "SELECT "
+                + SqlText.joinEach(
+                        mapping.columns(), ", ", column -> codec.formatOutput(column.column(), column.expression()))
+                + " FROM " + mapping.local().name().toSql();
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();
             rowCount[0]++;

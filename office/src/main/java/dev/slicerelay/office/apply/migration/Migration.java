@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,7 @@ public final class Migration {
             if (mapping == null) {
                 createdTables.set(table);
             } else {
+                requireNoInheritanceChild(mapping.local());
                 requireColumns(mapping);
                 mappings.add(mapping);
             }
@@ -98,13 +100,14 @@ public final class Migration {
         keptAllRows = createdTables.isEmpty()
                 && schemaMapping.listRemovedTables().isEmpty()
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
-        if (mappings.stream()
-                .flatMap(mapping -> mapping.columns().stream())
-                .anyMatch(SchemaMapping.ColumnMapping::retyped)) {
+        if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
         }
         if (stored != null && !stored.equals(schema)) {
-            objects.dropObsoleteObjects(findLocalTables(catalog, stored.tables()));
+            List<LocalTable> storedTables = findLocalTables(catalog, stored.tables());
+            List<LocalTable> removedTables = findLocalTables(catalog, schemaMapping.listRemovedTables());
+            statements.lockTables(listAlteredTables(catalog, storedTables, removedTables, mappings));
+            objects.dropObsoleteObjects(storedTables);
             for (Table table : schemaMapping.listRemovedTables().reversed()) {
                 LocalTable local = catalog.findTable(dialect.getTableName(table));
                 if (local != null) {
@@ -219,6 +222,37 @@ public final class Migration {
         }
     }
 
+    /** Statements on a table include its children, so an audit would delete their local rows. */
+    private static void requireNoInheritanceChild(LocalTable table) {
+        if (!table.inheritanceChild().isEmpty()) {
+            throw new OfficeDatabaseException("deliveries to table " + table.name()
+                    + " would change the rows of a table that inherits from it; run ALTER TABLE "
+                    + table.inheritanceChild() + " NO INHERIT " + table.name().toSql());
+        }
+    }
+
+    /** Dropping or reloading a table drops its foreign keys, which alters the tables at their other ends too. */
+    private Set<TableName> listAlteredTables(
+            LocalCatalog catalog,
+            List<LocalTable> storedTables,
+            List<LocalTable> removedTables,
+            List<TableMapping> mappings) {
+        Set<TableName> tables = objects.listTablesWithObsoleteObjects(catalog, storedTables);
+        mappings.stream()
+                .filter(TableMapping::isAltered)
+                .forEach(mapping -> tables.add(mapping.local().name()));
+        Stream.concat(
+                        removedTables.stream(),
+                        mappings.stream().filter(TableMapping::isRetyped).map(TableMapping::local))
+                .map(LocalTable::name)
+                .forEach(name -> {
+                    tables.add(name);
+                    catalog.getForeignKeysFrom(name).forEach(key -> tables.add(key.parent()));
+                    catalog.getForeignKeysTo(name).forEach(key -> tables.add(key.child()));
+                });
+        return tables;
+    }
+
     private void requireDistinctNames(LocalCatalog catalog) {
         List<TableName> names =
                 schema.tables().stream().map(dialect::getTableName).toList();
@@ -242,6 +276,7 @@ public final class Migration {
 
     /** A table that the user made or extended, or that local objects need, stays with only its referenced rows. */
     private void removeTable(Table previous, LocalTable table) throws SQLException {
+        requireNoInheritanceChild(table);
         String name = table.name().toSql();
         List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
                 .filter(key -> !key.child().equals(table.name()))

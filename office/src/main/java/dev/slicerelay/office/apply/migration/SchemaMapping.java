@@ -56,7 +56,19 @@ public final class SchemaMapping {
             LocalTable local,
             List<ColumnMapping> columns,
             boolean keyChanged,
-            boolean reloaded) {}
+            boolean reloaded) {
+        boolean isRetyped() {
+            return columns.stream().anyMatch(ColumnMapping::retyped);
+        }
+
+        /** Returns whether the migration may change the table's name, columns or key. */
+        boolean isAltered() {
+            return previous != null
+                    && (keyChanged
+                            || !previous.getDisplayName().equals(table.getDisplayName())
+                            || !previous.columns().equals(table.columns()));
+        }
+    }
 
     public SchemaMapping(Dialect dialect, LocalCatalog catalog, @Nullable Schema stored, Schema schema) {
         this.dialect = dialect;

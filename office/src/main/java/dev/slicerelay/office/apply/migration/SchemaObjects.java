@@ -16,8 +16,10 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -66,12 +68,38 @@ final class SchemaObjects {
         }
     }
 
-    /** Drops the objects of {@code tables} that the schema does not have, except unique indexes that local keys need. */
-    void dropObsoleteObjects(List<LocalTable> tables) throws SQLException {
+    /** Returns the tables that {@link #dropObsoleteObjects} alters, including both ends of each foreign key. */
+    Set<TableName> listTablesWithObsoleteObjects(LocalCatalog catalog, List<LocalTable> tables) {
+        Set<String> names = listObjectNames();
+        Set<TableName> result = new LinkedHashSet<>();
+        for (LocalTable table : tables) {
+            for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(table.name())) {
+                if (key.name().startsWith(SqlText.OWN_PREFIX) && !names.contains(key.name())) {
+                    Collections.addAll(result, key.parent(), key.child());
+                }
+            }
+            if (table.indexes().stream().anyMatch(index -> isObsolete(index, names))) {
+                result.add(table.name());
+            }
+        }
+        return result;
+    }
+
+    private Set<String> listObjectNames() {
         Set<String> names = new HashSet<>();
         schema.foreignKeys().forEach(key -> names.add(getForeignKeyName(schema, key)));
         IntStream.range(0, schema.tables().size())
                 .forEach(table -> listIndexes(table).forEach(index -> names.add(index.name())));
+        return names;
+    }
+
+    private static boolean isObsolete(LocalIndex index, Set<String> objectNames) {
+        return index.name().startsWith(INDEX_PREFIX) && !objectNames.contains(index.name());
+    }
+
+    /** Drops the objects of {@code tables} that the schema does not have. */
+    void dropObsoleteObjects(List<LocalTable> tables) throws SQLException {
+        Set<String> names = listObjectNames();
         SchemaStatements statements = dialect.getSchemaStatements();
         for (LocalTable table : tables) {
             for (String name : statements.readOwnForeignKeyNames(table.name())) {
@@ -86,7 +114,7 @@ final class SchemaObjects {
                 boolean isReferenced = index.unique()
                         && catalog.getForeignKeysTo(table.name()).stream()
                                 .anyMatch(key -> table.isSameSet(index.columns(), key.parentColumns()));
-                if (index.name().startsWith(INDEX_PREFIX) && !names.contains(index.name()) && !isReferenced) {
+                if (isObsolete(index, names) && !isReferenced) {
                     dialect.getSession().executeSql(index.formatDropStatement(table.name()));
                 }
             }

@@ -85,7 +85,7 @@ final class TableMigration {
                     name,
                     dialect.describeError(error));
             allowNulls(column, column);
-            session.executeSql("UPDATE " + name.toSql() + " SET " + SqlText.quoteName(column) + " = NULL");
+            statements.clearColumn(name, column);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.PostgresUrl;
@@ -20,7 +21,7 @@ import org.postgresql.core.QueryExecutor;
 /** A PostgreSQL database. The writer's session holds an advisory lock, which keeps out a second office process. */
 public final class PostgresBackend implements Backend {
     private static final long LOCK_KEY = Hashing.hashBytes("slicerelay office".getBytes(UTF_8));
-    private static final String LOCK_NOT_AVAILABLE = "55P03";
+
     private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
 
     private final Surrogates surrogates = new Surrogates();
@@ -39,7 +40,7 @@ public final class PostgresBackend implements Backend {
                     "SELECT pg_advisory_lock(" + LOCK_KEY
                             + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
         } catch (SQLException e) {
-            if (LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+            if (TableLocks.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
             }
             if (CONFIGURATION_ERRORS.contains(String.valueOf(e.getSQLState()))) {
@@ -66,7 +67,7 @@ public final class PostgresBackend implements Backend {
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.
         properties.setProperty("binaryTransfer", "false");
-        properties.setProperty("tcpKeepAlive", "true");
+        KeepAliveSocketFactory.configureDriver(properties);
         properties.setProperty("preferQueryMode", "extended");
         properties.setProperty("prepareThreshold", "1");
         SqlSession session = new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));

@@ -76,7 +76,8 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
-        if (!loading && rows.size() < MIN_COPY_ROW_COUNT) {
+        // COPY invokes no rule.
+        if (table.getLocal().hasRules() || (!loading && rows.size() < MIN_COPY_ROW_COUNT)) {
             return insertRows(table, rows);
         }
         loading = true;

@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 
 /** PostgreSQL's DDL. */
 final class PostgresSchemaStatements extends SchemaStatements {
@@ -74,6 +75,18 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public void lockTables(Set<TableName> tables) throws SQLException {
+        TableLocks.lockTables(session, tables);
+    }
+
+    /** Updating a row that this transaction has written queues its deferred checks, which would prevent further DDL. */
+    @Override
+    public void clearColumn(TableName table, String columnName) throws SQLException {
+        super.clearColumn(table, columnName);
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+    }
+
+    @Override
     public void prepareRetype() throws SQLException {
         new TableRewrite(dialect).awaitOlderSnapshots();
     }
@@ -82,7 +95,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
         String action = "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
                 + expression;
-        new TableRewrite(dialect).runAlteration(table, () -> alterTable(table, action));
+        new TableRewrite(dialect).runAlteration(table, column.name(), () -> alterTable(table, action));
         // A prepared statement fails once its result type has changed.
         session.executeSql("DEALLOCATE ALL");
     }

@@ -38,6 +38,14 @@ final class PostgresValueCodec extends ValueCodec {
         parseText(column, isCompared && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
     }
 
+    /** The output function of xml removes a leading line feed, whereas the cast to text returns the stored value. */
+    @Override
+    public String formatOutput(Column column, String expression) {
+        return column.sqlType().startsWith("xml")
+                ? expression + "::" + column.sqlType().replace("xml", "text")
+                : expression;
+    }
+
     @Override
     public boolean isExactType(Column column, String localType) {
         return localType.equals(column.sqlType());

@@ -18,7 +18,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 /**
- * Keeps a table's rows visible to open transactions when ALTER TABLE rewrites it.
+ * Changes a column's type, and keeps the table's rows visible to open transactions if ALTER TABLE rewrites it.
  *
  * <p>A rewrite gives every row the rewriting transaction's id, so an earlier snapshot finds the table empty. The rows are
  * therefore reloaded with COPY FREEZE, which makes them visible to all snapshots, before the delivery changes any. That is
@@ -26,12 +26,15 @@ import org.postgresql.copy.CopyManager;
  */
 final class TableRewrite {
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
-    private static final String FILE_NODE_QUERY = "SELECT relfilenode FROM pg_class WHERE oid = ?::regclass";
+    private static final String TABLE_TREE = SqlText.loadResource("postgres/table-tree");
 
     private final Dialect dialect;
     private final SqlSession session;
 
     private record SuspendedObject(String suspendSql, String restoreSql) {}
+
+    /** A relation that stores rows: a partition, or the table itself. */
+    private record Leaf(String sqlName, long fileNode) {}
 
     TableRewrite(Dialect dialect) {
         this.dialect = dialect;
@@ -56,53 +59,77 @@ final class TableRewrite {
         }
     }
 
-    /** Runs {@code alteration}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
-    void runAlteration(TableName table, SqlSession.SqlAction alteration) throws SQLException {
-        long fileNode = session.queryLong(FILE_NODE_QUERY, table.toSql());
-        alteration.run();
-        if (session.queryLong(FILE_NODE_QUERY, table.toSql()) == fileNode) {
+    /** Runs {@code alteration} of {@code column}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
+    void runAlteration(TableName table, String column, SqlSession.SqlAction alteration) throws SQLException {
+        String refusal = "a column type of table " + table + " cannot change until ";
+        List<Leaf> previousLeaves = readLeaves(table);
+        SQLException error = dialect.runInSavepoint(
+                () -> runSuspended(alteration, "postgres/column-triggers", table.toSql(), column));
+        if (error != null) {
+            // The driver's message includes the server's detail, which names the dependent object.
+            throw new SQLException(refusal + "no local object prevents it: "
+                    + String.valueOf(error.getMessage()).replaceAll("\\R\\s*", "; "));
+        }
+        List<Leaf> leaves = readLeaves(table);
+        if (leaves.equals(previousLeaves)) {
             return;
         }
         // Subscribers would receive the TRUNCATE, and their foreign keys could reject it.
         if (session.hasRows(
-                "SELECT 1 FROM pg_publication_tables WHERE schemaname = ? AND tablename = ?",
-                table.namespace(),
-                table.name())) {
-            throw new SQLException("a column type of table " + table
-                    + " cannot change until the table is removed from its publications");
+                TABLE_TREE + "SELECT 1 FROM tree, pg_identify_object_as_address('pg_class'::regclass, id, 0)"
+                        + " JOIN pg_publication_tables ON object_names = ARRAY[schemaname, tablename]::text[]",
+                table.toSql())) {
+            throw new SQLException(refusal + "the table is removed from its publications");
         }
-        SQLException error = dialect.runInSavepoint(() -> freezeRows(table.toSql()));
+        error = dialect.runInSavepoint(
+                () -> runSuspended(() -> freezeRows(leaves), "postgres/suspended-objects", table.toSql()));
         if (error != null) {
-            throw new SQLException("a column type of table " + table
-                    + " cannot change until the office can reload the table: " + dialect.describeError(error));
+            throw new SQLException(refusal + "the office can reload the table: " + dialect.describeError(error));
+        }
+    }
+
+    private List<Leaf> readLeaves(TableName table) throws SQLException {
+        return session.queryList(
+                TABLE_TREE
+                        + "SELECT id::text, relfilenode FROM tree JOIN pg_class ON oid = id WHERE relkind = 'r' ORDER BY oid",
+                result -> new Leaf(result.getString(1), result.getLong(2)),
+                table.toSql());
+    }
+
+    /** Runs {@code action} without the objects that the query in {@code resource} returns. */
+    private void runSuspended(SqlSession.SqlAction action, String resource, Object... parameters) throws SQLException {
+        List<SuspendedObject> objects = session.queryList(
+                TABLE_TREE + SqlText.loadResource(resource),
+                result -> new SuspendedObject(result.getString(1), result.getString(2)),
+                parameters);
+        for (SuspendedObject object : objects) {
+            session.executeSql(object.suspendSql());
+        }
+        action.run();
+        for (SuspendedObject object : objects) {
+            session.executeSql(object.restoreSql());
         }
     }
 
     /** COPY FREEZE requires a TRUNCATE in the same savepoint. */
-    private void freezeRows(String table) throws SQLException {
-        List<SuspendedObject> objects = session.queryList(
-                SqlText.loadResource("postgres/suspended-objects"),
-                result -> new SuspendedObject(result.getString(1), result.getString(2)),
-                table);
-        for (SuspendedObject object : objects) {
-            session.executeSql(object.suspendSql());
-        }
+    private void freezeRows(List<Leaf> leaves) throws SQLException {
         CopyManager manager = session.getConnection().unwrap(PGConnection.class).getCopyAPI();
-        try (FileChannel file = FileChannel.open(
-                Files.createTempFile("slicerelay-", ".copy"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file));
-            manager.copyOut("COPY " + table + " TO STDOUT", output);
-            output.flush();
-            session.executeSql("TRUNCATE ONLY " + table);
-            manager.copyIn("COPY " + table + " FROM STDIN (FREEZE)", Channels.newInputStream(file.position(0)));
-        } catch (IOException e) {
-            throw new SQLException("cannot copy table " + table + " through a temporary file: " + e.getMessage(), e);
-        }
-        for (SuspendedObject object : objects) {
-            session.executeSql(object.restoreSql());
+        for (Leaf leaf : leaves) {
+            String table = leaf.sqlName();
+            try (FileChannel file = FileChannel.open(
+                    Files.createTempFile("slicerelay-", ".copy"),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE)) {
+                OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file));
+                manager.copyOut("COPY " + table + " TO STDOUT", output);
+                output.flush();
+                session.executeSql("TRUNCATE ONLY " + table);
+                manager.copyIn("COPY " + table + " FROM STDIN (FREEZE)", Channels.newInputStream(file.position(0)));
+            } catch (IOException e) {
+                throw new SQLException(
+                        "cannot copy table " + table + " through a temporary file: " + e.getMessage(), e);
+            }
         }
     }
 }

@@ -8,15 +8,24 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class PostgresOfficeTest {
@@ -80,6 +89,56 @@ class PostgresOfficeTest {
 
         assertThat(office.queryRows("SELECT amount FROM price")).isEmpty();
         assertThat(office.listExceptions()).containsExactly("PARKED price|1");
+    }
+
+    @Test
+    void keepsRowsOfLocalTableThatInheritsAReplicatedOne() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        office.deliverChanges();
+        office.executeSql("CREATE TABLE local_product () INHERITS (product)", "INSERT INTO local_product VALUES (9)");
+
+        assertThatThrownBy(() -> office.reconcileRows("product|2|b|Bean|null"))
+                .hasMessageContainingAll("local_product", "NO INHERIT");
+
+        office.executeSql("ALTER TABLE local_product NO INHERIT product");
+        office.reconcileRows("product|2|b|Bean|null");
+        assertThat(office.queryRows("SELECT id FROM local_product")).containsExactly("9");
+    }
+
+    @Test
+    void appliesLocalRuleToLargeChunk() throws SQLException {
+        office.deliverChanges();
+        office.deliverChanges();
+        office.executeSql(
+                "CREATE TABLE log (id bigint)",
+                "CREATE RULE log_insert AS ON INSERT TO kind DO ALSO INSERT INTO log VALUES (new.id)");
+
+        office.deliverChanges(IntStream.rangeClosed(1, 1000)
+                .mapToObj(id -> "+kind|" + id + "|Fruit|null")
+                .toList());
+
+        assertThat(office.queryRows("SELECT count(*) FROM log")).containsExactly("1000");
+    }
+
+    @Test
+    void commitsSynchronouslyAfterTheServerDefaultChanges() throws SQLException {
+        try (PostgresServer server = PostgresServer.start();
+                TestOffice reconfigured = new TestOffice(
+                        TestOffice.Engine.POSTGRES, server.createDatabase().jdbcUrl())) {
+            reconfigured.deliverChanges();
+            reconfigured.addRefusal("kind", "INSERT", "current_setting('synchronous_commit') = 'off'");
+            reconfigured.executeSql("ALTER SYSTEM SET synchronous_commit = off", "SELECT pg_reload_conf()");
+            Polling.waitUntil(
+                    "the server has reloaded its configuration",
+                    Duration.ofSeconds(30),
+                    () -> new Database(reconfigured.getTarget())
+                            .queryRows("SHOW synchronous_commit")
+                            .contains("off"));
+
+            reconfigured.deliverChanges("+kind|1|Fruit|null");
+
+            assertThat(reconfigured.listExceptions()).isEmpty();
+        }
     }
 
     @Test
@@ -218,6 +277,33 @@ class PostgresOfficeTest {
 
         assertThat(observedRows).containsExactly("1|0", "1|0", "1|0");
         assertThat(office.queryRows("SELECT id FROM product")).containsExactly("2");
+    }
+
+    @Test
+    void readsBackXmlThatStartsWithALineFeed() {
+        office.setSchema(TestSchemas.parseSchema("note: id bigint; body xml; parts xml[]"));
+
+        assertThat(office.reconcileRows("note|1|\n<a/>|{\"\n<b/>\"}")).isEqualTo(1);
+    }
+
+    /** A server that loses power sends nothing, so only a keepalive probe ends the wait for its reply. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void probesSilentServerWithinAMinute() throws SQLException, IOException {
+        String ports = office.queryRows(
+                        "SELECT format(':%s \\S+:%s ', lpad(to_hex(client_port), 4, '0'), lpad(to_hex(inet_server_port()), 4, '0'))"
+                                + " FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'slicerelay office'")
+                .getFirst();
+        String sockets = "";
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            sockets += Files.exists(table) ? Files.readString(table) : "";
+        }
+
+        // Timer 02 is the keepalive timer, with its remaining time in hundredths of a second.
+        Matcher timer = Pattern.compile("(?i)" + ports + "01 \\S+ 02:(\\w+)").matcher(sockets);
+
+        assertThat(timer.find()).isTrue();
+        assertThat(Long.parseLong(timer.group(1), 16)).isLessThan(6000);
     }
 
     @Test

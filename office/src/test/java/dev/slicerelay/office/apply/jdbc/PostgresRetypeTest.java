@@ -3,6 +3,8 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -70,6 +72,88 @@ class PostgresRetypeTest {
         office.executeSql("COMMIT", "DROP PUBLICATION items");
         office.reconcileRows("item|1|11", "part|1|1");
         assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|11");
+    }
+
+    @Test
+    void refusesToRewriteTableThatAnotherRoleReferences() throws SQLException {
+        office.executeSql(
+                "CREATE ROLE retype_office LOGIN",
+                "CREATE ROLE retype_application",
+                "CREATE DATABASE retype OWNER retype_office");
+        Database superuser = PostgresServer.getShared().getDatabase("retype");
+        String url = PostgresServer.getShared()
+                .getDatabase("retype", "retype_office")
+                .jdbcUrl();
+        try (TestOffice restricted = new TestOffice(TestOffice.Engine.POSTGRES, url)) {
+            restricted.setSchema(TestSchemas.parseSchema("item: id integer; quantity integer", PART));
+            restricted.deliverChanges("+item|1|10", "+part|1|1");
+            superuser.execute("""
+                    CREATE TABLE note (item_id integer REFERENCES item ON DELETE CASCADE);
+                    INSERT INTO note VALUES (1);
+                    ALTER TABLE note OWNER TO retype_application""");
+            restricted.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+            restricted.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+            assertThatThrownBy(() -> restricted.reconcileRows("item|1|11", "part|1|1"))
+                    .hasMessageContainingAll("table item", "owner of table note");
+
+            assertThat(restricted.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
+            restricted.executeSql("COMMIT");
+            superuser.execute("GRANT retype_application TO retype_office");
+            restricted.reconcileRows("item|1|11", "part|1|1");
+            assertThat(restricted.queryRows("SELECT * FROM item, note")).containsExactly("1|11|1");
+        }
+    }
+
+    @Test
+    void keepsRowsOfPartitionsVisibleToOpenTransaction(@TempDir Path directory) throws SQLException {
+        try (TestOffice partitioned = new TestOffice(TestOffice.Engine.POSTGRES, directory)) {
+            partitioned.executeSql(
+                    "CREATE TABLE item (id integer PRIMARY KEY, quantity integer) PARTITION BY LIST (id)",
+                    "CREATE TABLE first_item PARTITION OF item FOR VALUES IN (1)",
+                    "CREATE TABLE other_item PARTITION OF item DEFAULT",
+                    "ALTER TABLE item ADD CHECK (id > 0) NOT VALID");
+            partitioned.setSchema(TestSchemas.parseSchema("item: id integer; quantity integer", PART));
+            partitioned.deliverChanges("+item|1|10", "+item|2|20", "+part|1|1", "+part|2|2");
+            partitioned.addRefusal("item", "INSERT", "true");
+            partitioned.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+
+            partitioned.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+            partitioned.reconcileRows("item|1|11", "part|1|1");
+
+            assertThat(partitioned.queryRows(JOIN_QUERY)).containsExactly("1|1|10", "2|2|20");
+            partitioned.executeSql("COMMIT");
+            assertThat(partitioned.queryRows(JOIN_QUERY)).containsExactly("1|1|11");
+        }
+    }
+
+    @Test
+    void keepsLocalTriggerThatNamesTheColumn() throws SQLException {
+        office.executeSql(
+                "CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'negative'; END $$",
+                "CREATE TRIGGER guard BEFORE UPDATE OF quantity ON item FOR EACH ROW WHEN (new.quantity < 0) EXECUTE FUNCTION refuse_row()",
+                "ALTER TABLE item ENABLE ALWAYS TRIGGER guard",
+                "COMMENT ON TRIGGER guard ON item IS 'local'");
+
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+        office.reconcileRows("item|1|-1", "part|1|1");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|1");
+        assertThat(office.queryRows(
+                        "SELECT tgenabled, obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE tgname = 'guard'"))
+                .containsExactly("A|local");
+    }
+
+    @Test
+    void namesLocalViewThatPreventsTheChange() throws SQLException {
+        office.executeSql("CREATE VIEW stock AS SELECT quantity FROM item");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        assertThatThrownBy(() -> office.reconcileRows("item|1|11"))
+                .hasMessageContainingAll("table item", "quantity", "view stock");
+
+        office.executeSql("DROP VIEW stock");
+        assertThat(office.reconcileRows("item|1|11", "part|1|1")).isEqualTo(1);
     }
 
     @Test

@@ -24,4 +24,5 @@ SET enable_mergejoin = off;
 SET jit = off;
 -- Otherwise a statement with short arrays is planned for each execution.
 SET plan_cache_mode = force_generic_plan;
-SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'
+-- A session that has not set it follows each reload of the server's configuration.
+SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), false)
