@@ -33,5 +33,8 @@ Row-level security alone left two ways in:
 - `ANALYZE` stores sample values in `pg_statistic`, which the role can read. The columns now have a statistics target of 0.
 - A view reads with its owner's rights, so the view `journal` is now `security_invoker`.
 
-Row-level security does not apply to TOAST tables, ours or the user's. No secret is large enough to be stored in one, but a
-change record above 2 kB can be.
+Row-level security does not apply to TOAST tables, ours or the user's. No secret is large enough to be stored in one, but change
+records and exception lists above 2 kB were, including the short columns that the user's own table keeps inline. `STORAGE MAIN`
+alone would only raise that size to 8 kB, so both are now stored in parts that fit a page. Only the records of tables with
+row-level security are split, because the role can read the other tables anyway. The trigger's existing size test selects
+that path, so a small row evaluates no additional expression.

@@ -1,11 +1,13 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.Message;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ final class ExceptionQueue {
     /** Limits the space that one office can occupy in the source. */
     private static final long MAX_LIST_BYTES = 1L << 30;
 
+    /** Keeps a stored page out of the TOAST table, to which row-level security does not apply. */
+    private static final int MAX_PART_BYTES = 7000;
+
     private final String relay;
     private final Queue<QueuedPage> pages = new ConcurrentLinkedQueue<>();
 
@@ -34,14 +39,14 @@ final class ExceptionQueue {
     private record ListExtent(UUID id, int pageCount, long entryCount, long byteCount) {}
 
     private record QueuedPage(
-            String officeId, ListExtent extent, boolean last, String json, CompletableFuture<Void> stored) {}
+            String officeId, ListExtent extent, boolean last, List<String> parts, CompletableFuture<Void> stored) {}
 
     ExceptionQueue(String relay) {
         this.relay = relay;
     }
 
     CompletableFuture<Void> addPage(String officeId, Message.ExceptionPage page) {
-        String json = Json.formatValue(page.entries());
+        List<String> parts = formatParts(page.entries());
         synchronized (this) {
             ListExtent previous = page.first() ? new ListExtent(UUID.randomUUID(), 0, 0, 0) : extents.get(officeId);
             if (previous == null) {
@@ -49,19 +54,36 @@ final class ExceptionQueue {
             }
             ListExtent extent = new ListExtent(
                     previous.id(),
-                    previous.pageCount() + 1,
+                    previous.pageCount() + parts.size(),
                     previous.entryCount() + page.entries().size(),
-                    previous.byteCount() + json.length());
+                    previous.byteCount()
+                            + parts.stream().mapToLong(String::length).sum());
             extents.compute(officeId, (_, _) -> page.last() ? null : extent);
             boolean overLimit = extent.byteCount() > MAX_LIST_BYTES;
             if (!page.last() && (overLimit || page.entries().isEmpty())) {
                 return CompletableFuture.allOf();
             }
-            QueuedPage queued =
-                    new QueuedPage(officeId, extent, page.last(), overLimit ? "[]" : json, new CompletableFuture<>());
+            QueuedPage queued = new QueuedPage(
+                    officeId, extent, page.last(), overLimit ? List.of("[]") : parts, new CompletableFuture<>());
             pages.add(queued);
             return queued.stored();
         }
+    }
+
+    /** Returns one or more JSON arrays. Only one with a single entry can exceed {@link #MAX_PART_BYTES}. */
+    private static List<String> formatParts(List<ExceptionEntry> entries) {
+        List<String> parts = new ArrayList<>();
+        StringBuilder part = new StringBuilder();
+        for (ExceptionEntry entry : entries) {
+            String json = Json.formatValue(entry);
+            if (!part.isEmpty() && part.length() + json.length() > MAX_PART_BYTES) {
+                parts.add("[" + part + "]");
+                part.setLength(0);
+            }
+            part.append(part.isEmpty() ? "" : ",").append(json);
+        }
+        parts.add("[" + part + "]");
+        return parts;
     }
 
     boolean isEmpty() {
@@ -81,9 +103,9 @@ final class ExceptionQueue {
                 statement.setString(1, page.officeId());
                 statement.setString(2, relay);
                 statement.setObject(3, page.extent().id());
-                statement.setInt(4, page.extent().pageCount() - 1);
+                statement.setInt(4, page.extent().pageCount() - page.parts().size());
                 statement.setBoolean(5, page.last());
-                statement.setString(6, page.json());
+                statement.setObject(6, page.parts().toArray(String[]::new));
                 statement.addBatch();
             }
             statement.executeBatch();

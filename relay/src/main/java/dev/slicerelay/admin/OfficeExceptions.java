@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the parked, held and retained rows that offices last reported. Needs no relay. */
 public final class OfficeExceptions {
     private static final String READ_EXCEPTIONS = PublishedState.loadQuery("read-exceptions.sql");
-    private static final int FETCH_PAGE_COUNT = 16;
+    private static final int FETCH_PAGE_COUNT = 256;
 
     private OfficeExceptions() {}
 

@@ -35,7 +35,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.exception_page (
 DO $$
 BEGIN
     IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = 'slicerelay.exception_page'::regclass) THEN
-        ALTER TABLE slicerelay.exception_page ENABLE ROW LEVEL SECURITY, ALTER entries SET STATISTICS 0;
+        ALTER TABLE slicerelay.exception_page ENABLE ROW LEVEL SECURITY, ALTER entries SET STATISTICS 0,
+            ALTER entries SET STORAGE MAIN;
     END IF;
 END $$;
 

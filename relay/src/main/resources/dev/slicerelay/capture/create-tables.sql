@@ -63,21 +63,41 @@ CREATE VIEW slicerelay.oldest_horizon AS
 -- stripe is xid % 16. With an index on xid alone, all writers would contend for the lock of its last leaf page.
 -- Records may hold rows that row-level security hides from a member of pg_read_all_data. The segments therefore have it
 -- too, with no policy, and ANALYZE stores no sample of their rows in pg_statistic, which that role can read.
+-- It can also read TOAST tables, which STORAGE MAIN uses only for a tuple that exceeds a page.
+-- A record with a part_stripe, which is negative, has its images in the tuples of that stripe. Their relation is an offset.
 DO $$
 BEGIN
     FOR segment IN 0..3 LOOP
         EXECUTE format('
-            CREATE TABLE %1$s (stripe bigint, xid xid8, relation oid, old_row text, new_row text)
+            CREATE TABLE %1$s (stripe bigint, xid xid8, relation oid, old_row text, new_row text,
+                part_stripe bigint, old_part bytea, new_part bytea)
                 WITH (autovacuum_enabled = off, vacuum_truncate = off);
             CREATE INDEX ON %1$s (stripe, xid);
-            ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, ALTER old_row SET STATISTICS 0, ALTER new_row SET STATISTICS 0',
-            'slicerelay.journal_' || segment);
+            ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY, %2$s',
+            'slicerelay.journal_' || segment,
+            (SELECT string_agg(format('ALTER %1$s SET STATISTICS 0, ALTER %1$s SET STORAGE MAIN', name), ', ')
+                FROM unnest('{old_row, new_row, old_part, new_part}'::text[]) name));
     END LOOP;
 END $$;
 
-CREATE VIEW slicerelay.journal WITH (security_invoker) AS
+CREATE VIEW slicerelay.journal_tuple WITH (security_invoker) AS
     TABLE slicerelay.journal_0 UNION ALL TABLE slicerelay.journal_1
     UNION ALL TABLE slicerelay.journal_2 UNION ALL TABLE slicerelay.journal_3;
+
+CREATE FUNCTION slicerelay.join_parts(target_stripe bigint, is_new boolean) RETURNS text LANGUAGE plpgsql STABLE COST 1 AS $$
+BEGIN
+    RETURN (
+        SELECT convert_from(
+            string_agg(CASE WHEN is_new THEN new_part ELSE old_part END, '' ORDER BY relation), getdatabaseencoding())
+        FROM slicerelay.journal_tuple WHERE stripe = target_stripe);
+END $$;
+
+CREATE VIEW slicerelay.journal WITH (security_invoker) AS
+SELECT stripe, xid, relation,
+    CASE WHEN part_stripe IS NULL THEN old_row ELSE slicerelay.join_parts(part_stripe, false) END AS old_row,
+    CASE WHEN part_stripe IS NULL THEN new_row ELSE slicerelay.join_parts(part_stripe, true) END AS new_row
+FROM slicerelay.journal_tuple
+WHERE xid IS NOT NULL;
 
 -- ALTER DEFAULT PRIVILEGES may have granted the new schema to other roles.
 DO $$

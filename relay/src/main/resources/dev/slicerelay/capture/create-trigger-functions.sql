@@ -4,6 +4,28 @@ BEGIN
     RETURN pg_catalog.textin(pg_catalog.record_out(image));
 END $$;
 
+-- Appends a record that may exceed a page. Images that could exceed the 1 GB limit of a tuple are omitted.
+-- Row-level security does not apply to TOAST tables, so the images of a table that has it are stored in parts instead.
+CREATE FUNCTION slicerelay.append_large_record(segment integer, relation oid, old_image text, new_image text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    prefix text := 'INSERT INTO slicerelay.journal_' || segment;
+    byte_count integer := greatest(octet_length(old_image), octet_length(new_image));
+    part_stripe bigint;
+BEGIN
+    IF byte_count > 134217728 THEN
+        SELECT NULL, NULL INTO old_image, new_image;
+    ELSIF EXISTS (SELECT FROM pg_class WHERE oid IN (relation, pg_partition_root(relation)) AND relrowsecurity) THEN
+        part_stripe := uuid_hash_extended(gen_random_uuid(), 0) | (1::bigint << 63);
+        EXECUTE prefix || ' (stripe, relation, old_part, new_part)
+            SELECT $1, start, substr($2, start, 3900), substr($3, start, 3900) FROM generate_series(1, $4, 3900) start'
+        USING part_stripe, convert_to(old_image, getdatabaseencoding()), convert_to(new_image, getdatabaseencoding()), byte_count;
+        SELECT NULL, NULL INTO old_image, new_image;
+    END IF;
+    EXECUTE prefix || ' VALUES (txid_current() % 16, pg_current_xact_id(), $1, $2, $3, $4)'
+    USING relation, old_image, new_image, part_stripe;
+END $$;
+
 -- The segment's name is part of the function bodies, so a writer performs no look-up. Replacing a function takes no
 -- lock that a writer needs. The bodies name no column and qualify every name, and record_out bypasses user-defined casts.
 CREATE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
@@ -12,8 +34,8 @@ DECLARE
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
         SET IntervalStyle = postgres SET bytea_output = hex SET lc_monetary = 'C' SET quote_all_identifiers = off
         SET search_path = pg_catalog, pg_temp$sql$;
-    -- A record with no image makes relays copy the table. It stands for a row that cannot be formatted, or whose images
-    -- could exceed the 1 GB limit of a tuple. The inner block writes nothing, so it is assigned no transaction id.
+    -- A record with no image makes relays copy the table. It stands for a row that cannot be formatted or is too large.
+    -- The inner block writes nothing, so it is assigned no transaction id.
     body text := format($sql$
         DECLARE
             old_image pg_catalog.text;
@@ -21,16 +43,15 @@ DECLARE
         BEGIN
             BEGIN
                 %%s
-                IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image))
-                    OPERATOR(pg_catalog.>) 134217728
-                THEN
-                    RAISE program_limit_exceeded;
-                END IF;
             EXCEPTION WHEN OTHERS THEN
                 old_image := NULL;
                 new_image := NULL;
             END;
-            INSERT INTO slicerelay.journal_%s VALUES (
+            IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 3900 THEN
+                PERFORM slicerelay.append_large_record(%1$s, TG_RELID, old_image, new_image);
+                RETURN NULL;
+            END IF;
+            INSERT INTO slicerelay.journal_%1$s VALUES (
                 pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID, old_image, new_image);
             RETURN NULL;
         END $sql$, segment);

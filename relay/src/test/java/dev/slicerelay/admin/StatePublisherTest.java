@@ -20,7 +20,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +96,21 @@ final class StatePublisherTest {
     }
 
     @Test
+    void keepsLargePageOutOfToast() throws SQLException {
+        List<String> reasons =
+                Stream.generate(() -> UUID.randomUUID().toString()).limit(1000).toList();
+
+        storePage(publisher, true, false, reasons.toArray(String[]::new));
+        storePage(publisher, false, true, reasons.toArray(String[]::new));
+
+        assertThat(readReasons())
+                .isEqualTo(Stream.concat(reasons.stream(), reasons.stream()).toList());
+        assertThat(database.queryLong(
+                        "SELECT pg_relation_size(reltoastrelid) FROM pg_class WHERE relname = 'exception_page'"))
+                .isZero();
+    }
+
+    @Test
     void waitIgnoresAHigherHorizonOfAnotherHistory() throws Exception {
         relay.setSession(new Position(Horizons.appendHorizon(source).epoch() + 1, 1_000, 1), 2, "");
         waitForOffice(office -> office.rowCount() == 2);
@@ -159,10 +176,12 @@ final class StatePublisherTest {
         return started;
     }
 
-    private static void storePage(StatePublisher target, boolean first, boolean last, String reason) {
-        ExceptionEntry entry = new ExceptionEntry(
-                "branch", List.of("1"), ExceptionEntry.State.PARKED, reason, "", ExceptionEntry.Effect.MISSING);
-        assertThat(target.storeExceptions("1", new Message.ExceptionPage(first, last, List.of(entry))))
+    private static void storePage(StatePublisher target, boolean first, boolean last, String... reasons) {
+        List<ExceptionEntry> entries = Stream.of(reasons)
+                .map(reason -> new ExceptionEntry(
+                        "branch", List.of("1"), ExceptionEntry.State.PARKED, reason, "", ExceptionEntry.Effect.MISSING))
+                .toList();
+        assertThat(target.storeExceptions("1", new Message.ExceptionPage(first, last, entries)))
                 .succeedsWithin(TIMEOUT);
     }
 

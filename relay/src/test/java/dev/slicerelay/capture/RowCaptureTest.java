@@ -42,6 +42,27 @@ class RowCaptureTest {
     }
 
     @Test
+    void keepsLargeRecordsOutOfToastUnderRowSecurity() throws SQLException {
+        database.execute("ALTER TABLE customer ENABLE ROW LEVEL SECURITY");
+        try (TestFeed feed = startFeed()) {
+            // Around the TOAST threshold, the size of a part, and the limit of a buffered read.
+            for (int digestCount : List.of(60, 108, 109, 70_000)) {
+                String name = "(SELECT string_agg(md5(n::text), '😀') FROM generate_series(1, " + digestCount + ") n)";
+                for (String statement : List.of(
+                        "INSERT INTO customer SELECT id, id || " + name + " FROM generate_series(4, 5) id",
+                        "UPDATE customer SET name = CASE id WHEN 4 THEN 'short' ELSE name || '!' END WHERE id > 3",
+                        "DELETE FROM customer WHERE id > 3")) {
+                    database.execute(statement);
+                    feed.assertCopies();
+                }
+            }
+        }
+        assertThat(database.queryLong(
+                        "SELECT sum(pg_relation_size(reltoastrelid)) FROM pg_class WHERE relname ~ '^journal_[0-9]$'"))
+                .isZero();
+    }
+
+    @Test
     void followsEveryKindOfStatement() throws Exception {
         try (TestFeed feed = startFeed();
                 Connection connection = database.connect()) {
