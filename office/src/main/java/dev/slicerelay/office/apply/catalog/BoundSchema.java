@@ -56,13 +56,13 @@ public final class BoundSchema {
             }
         }
         for (Reference reference : Reference.listReferences(schema)) {
-            boolean declared = bindReference(reference, codec);
+            boolean enforced = bindReference(reference, codec);
             ForeignKey key = reference.getForeignKey();
             if (key.childTable() == key.parentTable() && !isKey(tables.get(key.parentTable()), key.parentColumns())) {
                 // SQLite miscounts violations when one update changes both ends of a reference.
                 tables.get(key.childTable()).requireChecks(Operation.UPDATE);
             }
-            if (!declared && !validatedLater.test(key)) {
+            if (!enforced && !validatedLater.test(key)) {
                 tables.get(key.childTable()).requireChecks(Operation.INSERT, Operation.UPDATE);
                 tables.get(key.parentTable()).requireChecks(Operation.UPDATE, Operation.DELETE);
             }
@@ -127,7 +127,7 @@ public final class BoundSchema {
         };
     }
 
-    /** Returns whether the office database declares the foreign key. */
+    /** Returns whether the office database enforces the foreign key. */
     private boolean bindReference(Reference reference, ValueCodec codec) {
         ForeignKey key = reference.getForeignKey();
         BoundTable child = tables.get(key.childTable());
@@ -169,7 +169,7 @@ public final class BoundSchema {
                         createSuccessorLookup(parent, parentColumns),
                         declared.stream().allMatch(LocalForeignKey::defersDelete),
                         declared.stream().allMatch(LocalForeignKey::defersUpdate)));
-        return !declared.isEmpty();
+        return declared.stream().anyMatch(LocalForeignKey::enforced);
     }
 
     private void bindLocalKey(LocalForeignKey key) {

@@ -29,6 +29,7 @@ public final class LocalCatalog {
      * @param defersDelete whether a referenced row can be deleted with no action on its children and no immediate error
      * @param defersUpdate the same for a change of the referenced values
      * @param deferrable whether a child can be written before its parent
+     * @param enforced false if the key is NOT ENFORCED or its triggers do not fire
      */
     public record LocalForeignKey(
             String name,
@@ -38,7 +39,8 @@ public final class LocalCatalog {
             List<String> parentColumns,
             boolean defersDelete,
             boolean defersUpdate,
-            boolean deferrable) {
+            boolean deferrable,
+            boolean enforced) {
         /** Returns the join condition between the parent, under the alias {@code p}, and {@code childAlias}. */
         public String formatJoin(String childAlias) {
             return SqlText.joinRange(
@@ -147,7 +149,8 @@ public final class LocalCatalog {
                     new ArrayList<>(),
                     result.getBoolean(8),
                     result.getBoolean(9),
-                    result.getBoolean(10));
+                    result.getBoolean(10),
+                    result.getBoolean(11));
             foreignKeys.put(name, key);
         }
         key.childColumns().add(result.getString(6));

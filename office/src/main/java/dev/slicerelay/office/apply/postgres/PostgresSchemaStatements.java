@@ -124,9 +124,10 @@ final class PostgresSchemaStatements extends SchemaStatements {
                 .toList();
     }
 
+    /** Omits the copies of a foreign key for its parent's partitions, which PostgreSQL 18 names after the key. */
     private List<String> readConstraintNames(TableName table, String type) throws SQLException {
         return session.queryList(
-                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype::text = ?",
+                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype::text = ? AND conparentid = 0",
                 result -> result.getString(1),
                 table.toSql(),
                 type);

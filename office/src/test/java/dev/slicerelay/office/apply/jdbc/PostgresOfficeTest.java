@@ -106,6 +106,20 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void holdsOrphanOfForeignKeyThatIsNotEnforced() throws SQLException {
+        boolean hasNotEnforced =
+                Integer.parseInt(office.queryRows("SHOW server_version_num").getFirst()) >= 180_000;
+        String create =
+                "CREATE TABLE kind (id bigint PRIMARY KEY, name text, parent_id bigint REFERENCES kind DEFERRABLE";
+        office.executeSql(create + (hasNotEnforced ? " NOT ENFORCED)" : "); ALTER TABLE kind DISABLE TRIGGER ALL"));
+        office.deliverChanges();
+
+        office.deliverChanges("+kind|1|Fruit|9");
+
+        assertThat(office.listExceptions()).containsExactly("HELD kind|1");
+    }
+
+    @Test
     void appliesLocalRuleToLargeChunk() throws SQLException {
         office.deliverChanges();
         office.deliverChanges();
