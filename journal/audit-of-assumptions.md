@@ -86,3 +86,56 @@ Open:
 - After `init`, `pg_dump` by a role with only `pg_read_all_data` fails without `--enable-row-security`. `init` names such roles.
 - Slow links that hold the whole large-row budget still delay other offices' large rows, for one row each.
 - A permit holder keeps its permit while it waits for chunks.
+
+## Third review: against the vendors' text
+
+A third model read the code that speaks to a database beside the current development sources of PostgreSQL (with its manual),
+SQLite, pgjdbc and sqlite-jdbc. SQLite's manual is not in its repository, so only its source was read. Each fix has a test that
+failed before it on a real database, except the driver version.
+
+| Assumption | Source | What happened | Fix |
+|---|---|---|---|
+| A declared foreign key is enforced. | `pg_trigger`, by experiment | A `NOT ENFORCED` key (PostgreSQL 18) in a table that the user made let an office commit an orphan. | The office checks a key whose triggers do not fire. |
+| A rewrite changes the table's file node. | `mvcc.sgml`, `copy.sgml` | A partitioned office table has none, so an open reader found it empty after a retype. | Each partition is reloaded. |
+| A statement affects only the table that it names. | By experiment | A reconciliation included the rows of a local inheritance child. | Deliveries fail and name the child. |
+| `COPY` equals `INSERT`. | `copy.sgml` | It invokes no rule, so chunks of 512 rows or more skipped local rules. | `INSERT` for such tables |
+| An update that changes no key queues no check. | `ri_triggers.c` | It does for a row of the same transaction. Excluding three columns under a local view failed for good with "pending trigger events". | The checks run after each cleared column. |
+| `ALTER … TYPE` keeps dependent objects. | `tablecmds.c` | A local trigger that names the column stopped deliveries. So did a view, which the error did not name. | Triggers are recreated, and other objects are named. |
+| Constraints with the office's prefix can be dropped. | By experiment | PostgreSQL 18 names a key's per-partition copies after it, so every migration failed. | They are skipped. |
+| DDL may lock tables one by one. | `proc.c`: one deadlock check per wait | PostgreSQL aborted a reader of two altered tables. | All locks are taken first, and released before any check. |
+| `synchronous_commit` keeps its value. | By experiment | A reload of the configuration turned it off in the office's session. | Both ends always set it. |
+| A type's text reads back unchanged. | `xml.c` | Each output removes a leading line feed, so such a row differed in every audit. | The office reads `xml` through a cast. |
+| `tcpKeepAlive` detects a lost server. | `ConnectionFactoryImpl` | It keeps the system's idle time. The office has no socket timeout, and its timer was at 7,200 s. | A socket factory sets 15 s. |
+| Row-level security hides a table's values. | `aclchk.c` | `pg_read_all_data` reads TOAST tables, which held change records and exception lists. | [Both are stored in parts.](source-secrets.md) |
+| SQLite folds case as Java does. | By experiment | It folds only ASCII. An office refused the tables `kir` and `kır`, which `init` accepts. | One folding function for both |
+| Driver 3.51.3 suffices. | `parse.y` at each release | It lacks `DROP NOT NULL`. | The minimum is 3.53. |
+
+Found right:
+
+| Assumption | Source |
+|---|---|
+| Snapshots and records have 64-bit top-level ids, and a function sees its statement's snapshot. | `xid8funcs.c` |
+| A row that moves between partitions is journaled once. | `trigger.c` |
+| `LOCK` takes no snapshot, and every role can read `backend_xmin`. | `lock.sgml`, `pgstatfuncs.c` |
+| Replica mode disables triggers, rules and foreign keys, and bulk mode tests for each. | `config.sgml` |
+| Statements stay within the limits on parameters, result columns and identifiers. | `limits.sgml`, the driver's `Makefile` |
+| `DEALLOCATE ALL` clears the driver's cache, and `text` never arrives in binary. | `QueryExecutorImpl`, `PgConnection` |
+| A `NOOP` checkpoint takes no checkpoint lock, and only a complete checkpoint syncs the database file. | `wal.c` |
+| `BEGIN` fixes the statement journal's storage, and `temp_store` may change afterwards if no temporary database is open. | `pager.c`, `pragma.c` |
+| The transfer optimization needs a rowid key and no unique index. `defer_foreign_keys` defers `RESTRICT`. | `insert.c`, `fkey.c` |
+| The driver copies bound text, and finalizes a statement after most errors. | `NativeDB.c`, `DB.java` |
+
+Not fixed:
+
+- **A `REPEATABLE READ` reader sees NULL in an added column.** The catalog ignores snapshots (`mvcc.sgml`). Waiting for older
+  snapshots is not enough, because a reader takes its snapshot before it waits for the migration's lock. Its row versions
+  never had the column, so there is no value to give it.
+- **A plain `pg_dump` by a member of `pg_read_all_data` fails.** A dump has whatever its role can read. Large objects, which that
+  role may read in the development version (`aclchk.c`), are no alternative either.
+- **`NativeStatement` calls package-private methods.** Their declarations last changed in 2016, apart from formatting. The
+  driver's public path boxes every value. A driver without them fails when the office opens its database, before any row is written.
+- **A hot standby cancels `pg_dump`** when it replays the `TRUNCATE` of a segment, even with `hot_standby_feedback`
+  (`high-availability.sgml`; reproduced). The primary cannot see a standby's locks. The manual gives the remedies.
+- By reading only: SQLite stores a `numeric` with a negative scale above 2^53 as the nearest double, which casts back to the
+  source's value but prints differently. `jsonb` orders keys by their length in bytes, so its text can differ between a source and
+  a PostgreSQL office with different encodings, and audits would then report the row each time.
