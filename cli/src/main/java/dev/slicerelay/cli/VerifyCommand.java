@@ -80,9 +80,7 @@ final class VerifyCommand extends SourceCommand {
                 new Result(exact, results, skipped),
                 (results.isEmpty()
                                 ? "No office is connected.\n"
-                                : results.stream()
-                                        .map(VerifyCommand::formatResult)
-                                        .collect(Collectors.joining()))
+                                : results.stream().map(this::formatResult).collect(Collectors.joining()))
                         + (skipped.isEmpty() ? "" : "Skipped, because not connected: " + Formats.formatList(skipped)));
         return exact ? ExitCode.OK : ExitCode.SOFTWARE;
     }
@@ -116,7 +114,7 @@ final class VerifyCommand extends SourceCommand {
         }
     }
 
-    private static String formatResult(OfficeResult office) {
+    private String formatResult(OfficeResult office) {
         String summary = switch (office.result()) {
             case EXACT -> "exact, " + Formats.formatCount(office.rowCount(), "row");
             case REPAIRED -> "repaired " + Formats.formatCount(office.differenceCount(), "difference");
@@ -124,7 +122,9 @@ final class VerifyCommand extends SourceCommand {
                 Formats.formatCount(office.differenceCount(), "difference")
                         + (office.differences().stream().anyMatch(RowDifference::inRelay)
                                 ? "; its relay is rebuilding, so verify again when it is ready"
-                                : "; its relay now repairs it, and --repair waits for that");
+                                : repair
+                                        ? "; it differs again after the repair, so a local trigger or program changes replicated rows"
+                                        : "; its relay now repairs it, and --repair waits for that");
             case FAILED -> "not verified: " + office.error();
         };
         TextTable table = new TextTable("TABLE", "KEY", "DIFFERENCE", "AT");

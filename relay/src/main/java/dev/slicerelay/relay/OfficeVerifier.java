@@ -52,12 +52,17 @@ final class OfficeVerifier {
                     differenceCount,
                     Stream.concat(listDifferences(relayReport, true), listDifferences(audit.differences(), false))
                             .toList(),
-                    repair && !relayDiffers && differenceCount > 0);
+                    repair && !relayDiffers && differenceCount > 0 && isOfficeExact(officeId));
         } catch (SQLException e) {
             throw new IllegalStateException("cannot compute the slice at the source: " + e.getMessage(), e);
         } catch (CompletionException e) {
             throw new IllegalStateException(requireNonNull(e.getCause()).getMessage(), e);
         }
+    }
+
+    /** A local trigger or writer can undo a repair, so only another audit confirms it. */
+    private boolean isOfficeExact(String officeId) {
+        return hub.auditOffice(officeId, false).join().differences().getDifferenceCount() == 0;
     }
 
     private static Stream<Difference> listDifferences(DifferenceReport report, boolean inRelay) {

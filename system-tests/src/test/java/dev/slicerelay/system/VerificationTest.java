@@ -48,6 +48,24 @@ class VerificationTest {
                 () -> office.queryLong("SELECT count(*) FROM customer WHERE name = 'unrecorded'") == 1);
     }
 
+    @Test
+    void failsIfALocalTriggerUndoesTheRepair() {
+        fixture.allowWarning("differs from its slice");
+        ShopSchema.install(fixture);
+        fixture.getCluster().startRelay();
+        Database office =
+                fixture.getCluster().startOffice("1", DatabaseKind.POSTGRESQL).getDatabase();
+        fixture.awaitExactSlices();
+        // The repair of either customer changes the other.
+        office.execute("""
+    SET slicerelay.applying = on; UPDATE customer SET name = 'edited' WHERE id = 1;
+    CREATE FUNCTION edit_other() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE public.customer SET name = 'edited' WHERE id = 3 - NEW.id; RETURN NULL; END $$;
+    CREATE TRIGGER edit AFTER UPDATE ON customer FOR EACH ROW WHEN (NEW.name <> 'edited') EXECUTE FUNCTION edit_other()""");
+
+        assertOutput(1, "differs again after the repair", "verify", "--repair");
+    }
+
     private void assertOutput(int expectedExitCode, String expectedPattern, String... arguments) {
         CommandResult result = fixture.getCluster().runCommand(arguments);
         assertThat(result.stdout()).containsPattern(expectedPattern);
