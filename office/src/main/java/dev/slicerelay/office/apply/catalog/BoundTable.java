@@ -104,7 +104,7 @@ public final class BoundTable {
                 true);
         sizeLookup = new Lookup(formatSizes(columnMatches), sqlName, keyMatches, true);
         rowDecoder = codec.createDecoder(schema, index, indexes);
-        if (!exactTypes) {
+        if (mayAlterValues()) {
             requireChecks(Operation.INSERT, Operation.UPDATE);
         }
         if (!keyColumns.stream().allMatch(this::isComparedBytewise)) {
@@ -183,9 +183,9 @@ public final class BoundTable {
         return writableColumns;
     }
 
-    /** Returns whether every value is known to read back as it was written. */
-    public boolean hasExactTypes() {
-        return exactTypes;
+    /** Returns whether a local type or trigger could make a value read back differently than it was written. */
+    public boolean mayAlterValues() {
+        return !exactTypes || local.hasTriggers();
     }
 
     public boolean hasSecondaryIndexes() {

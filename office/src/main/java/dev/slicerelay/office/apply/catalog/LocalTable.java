@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.catalog;
 
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -71,6 +73,16 @@ public record LocalTable(
         return findColumn(columnName)
                 .orElseThrow(() -> new OfficeDatabaseException(
                         "table " + name + " in the office database has no column " + columnName + "; add that column"));
+    }
+
+    /** Returns the stored columns that {@code replicated} does not have. */
+    public List<String> listLocalColumns(Table replicated) {
+        List<String> replicatedNames =
+                replicated.columns().stream().map(Column::name).toList();
+        return columns.stream()
+                .filter(column -> !column.generated() && findIndex(replicatedNames, column.name()) < 0)
+                .map(LocalColumn::name)
+                .toList();
     }
 
     public List<String> getPrimaryKey() {

@@ -53,6 +53,9 @@ public abstract class SchemaStatements {
 
     public abstract void retypeColumn(TableName table, Column column, String expression) throws SQLException;
 
+    /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
+    public void exposeRows(List<TableName> tables) throws SQLException {}
+
     public abstract void dropPrimaryKey(TableName table) throws SQLException;
 
     public abstract void addPrimaryKey(Table table) throws SQLException;

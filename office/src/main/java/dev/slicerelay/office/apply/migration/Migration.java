@@ -51,6 +51,7 @@ public final class Migration {
     private boolean restoredObjects;
     private boolean changedCatalog;
     private boolean keptAllRows;
+    private boolean discardedValues;
 
     public Migration(Dialect dialect, @Nullable Schema stored, Schema schema) {
         this.dialect = dialect;
@@ -97,6 +98,7 @@ public final class Migration {
             restoredObjects |= hasStoredLayout(schema.getTable(table))
                     && (mapping == null || mapping.columns().stream().anyMatch(column -> column.previous() == null));
         }
+        discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
         keptAllRows = createdTables.isEmpty()
                 && schemaMapping.listRemovedTables().isEmpty()
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
@@ -166,6 +168,10 @@ public final class Migration {
         if (!problems.isEmpty() || !unindexedTables.isEmpty()) {
             problems.clear();
             createIndexes(dialect.readCatalog(), table -> true);
+        }
+        if (discardedValues) {
+            statements.exposeRows(
+                    schema.tables().stream().map(dialect::getTableName).toList());
         }
         LocalCatalog catalog = dialect.readCatalog();
         List<SchemaStatements.NewForeignKeys> additions = new ArrayList<>();
@@ -274,8 +280,12 @@ public final class Migration {
                 .toList();
     }
 
-    /** A table that the user made or extended, or that local objects need, stays with only its referenced rows. */
+    /**
+     * A table that the user made or extended, or that local objects need, stays with the rows that local data needs. The
+     * source may only be replacing the foreign key that reaches it.
+     */
     private void removeTable(Table previous, LocalTable table) throws SQLException {
+        List<String> localColumns = table.listLocalColumns(previous);
         requireNoInheritanceChild(table);
         String name = table.name().toSql();
         List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
@@ -294,9 +304,10 @@ public final class Migration {
                         keys,
                         "",
                         key -> " AND NOT EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE "
-                                + key.formatJoin("c") + ")"));
+                                + key.formatJoin("c") + ")")
+                + SqlText.joinEach(localColumns, "", column -> " AND p." + SqlText.quoteName(column) + " IS NULL"));
         LOG.warn(
-                "Table {} is no longer replicated. It remains as a local table with the rows that local rows reference",
+                "Table {} is no longer replicated. It remains as a local table with the rows that have local values or children",
                 table.name());
     }
 

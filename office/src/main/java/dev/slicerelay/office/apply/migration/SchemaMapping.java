@@ -61,6 +61,14 @@ public final class SchemaMapping {
             return columns.stream().anyMatch(ColumnMapping::retyped);
         }
 
+        /** Returns whether the migration discards stored rows or values that the new schema still replicates. */
+        boolean discardsValues() {
+            return reloaded
+                    || columns.stream()
+                            .anyMatch(column ->
+                                    column.retyped() && column.expression().equals(NO_VALUE));
+        }
+
         /** Returns whether the migration may change the table's name, columns or key. */
         boolean isAltered() {
             return previous != null

@@ -5,7 +5,6 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
-import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
@@ -108,7 +107,7 @@ final class TableMigration {
         Column column = columnMapping.column();
         Column previousColumn = columnMapping.previous();
         if (previousColumn == null) {
-            if (local.findIndex(listLocalColumns(), column.name()) < 0) {
+            if (local.findIndex(local.listLocalColumns(previous), column.name()) < 0) {
                 statements.addColumn(name, column);
             } else if (hasValues(column.name())) {
                 throw new OfficeDatabaseException("the source has added column " + column.name() + " to table " + name
@@ -137,7 +136,7 @@ final class TableMigration {
     private void requireNoLocalData() throws SQLException {
         String problem =
                 "the key of table " + name + " has changed at the source, so all its rows must be replaced, but ";
-        for (String column : listLocalColumns()) {
+        for (String column : local.listLocalColumns(previous)) {
             if (hasValues(column)) {
                 throw new OfficeDatabaseException(
                         problem + "its local column " + column + " has values; save them and drop the column");
@@ -150,14 +149,6 @@ final class TableMigration {
                         problem + "rows of table " + key.child() + " reference them; drop that foreign key");
             }
         }
-    }
-
-    private List<String> listLocalColumns() {
-        List<String> replicated = previous.columns().stream().map(Column::name).toList();
-        return local.columns().stream()
-                .filter(column -> !column.generated() && local.findIndex(replicated, column.name()) < 0)
-                .map(LocalColumn::name)
-                .toList();
     }
 
     private boolean hasValues(String column) throws SQLException {

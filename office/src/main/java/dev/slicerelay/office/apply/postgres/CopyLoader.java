@@ -20,7 +20,7 @@ import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.ByteStreamWriter;
 
-/** Inserts rows with COPY into a table that {@link BoundTable#hasExactTypes}: in binary if every column allows that. */
+/** Inserts rows with COPY into a table that stores every value exactly: in binary if every column allows that. */
 final class CopyLoader {
     /** The signature, no flags and no header extension. */
     private static final byte[] BINARY_HEADER =

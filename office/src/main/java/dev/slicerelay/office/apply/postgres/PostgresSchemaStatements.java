@@ -101,6 +101,15 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public void exposeRows(List<TableName> tables) throws SQLException {
+        // Each reload locks its table until the commit, so no open transaction has read an earlier state of any.
+        for (TableName table : tables) {
+            new TableRewrite(dialect)
+                    .reloadTable(table, "the schema change reloads table " + table + ", and cannot proceed until ");
+        }
+    }
+
+    @Override
     public void dropPrimaryKey(TableName table) throws SQLException {
         for (String name : readConstraintNames(table, "p")) {
             alterTable(table, "DROP CONSTRAINT " + SqlText.quoteName(name));

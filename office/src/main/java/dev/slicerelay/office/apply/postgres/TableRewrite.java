@@ -70,10 +70,14 @@ final class TableRewrite {
             throw new SQLException(refusal + "no local object prevents it: "
                     + String.valueOf(error.getMessage()).replaceAll("\\R\\s*", "; "));
         }
-        List<Leaf> leaves = readLeaves(table);
-        if (leaves.equals(previousLeaves)) {
-            return;
+        if (!readLeaves(table).equals(previousLeaves)) {
+            reloadTable(table, refusal);
         }
+    }
+
+    /** Makes the current rows of {@code table} visible to every snapshot, or throws an error that starts with {@code refusal}. */
+    void reloadTable(TableName table, String refusal) throws SQLException {
+        List<Leaf> leaves = readLeaves(table);
         // Subscribers would receive the TRUNCATE, and their foreign keys could reject it.
         if (session.hasRows(
                 TABLE_TREE + "SELECT 1 FROM tree, pg_identify_object_as_address('pg_class'::regclass, id, 0)"
@@ -81,7 +85,7 @@ final class TableRewrite {
                 table.toSql())) {
             throw new SQLException(refusal + "the table is removed from its publications");
         }
-        error = dialect.runInSavepoint(
+        SQLException error = dialect.runInSavepoint(
                 () -> runSuspended(() -> freezeRows(leaves), "postgres/suspended-objects", table.toSql()));
         if (error != null) {
             throw new SQLException(refusal + "the office can reload the table: " + dialect.describeError(error));

@@ -246,7 +246,7 @@ public final class ChangeWriter {
             }
             countRows(write.operation(), rows.size());
         }
-        if (!table.hasExactTypes()) {
+        if (table.mayAlterValues()) {
             requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
         }
         checkAfterWrite.run();
@@ -279,6 +279,6 @@ public final class ChangeWriter {
         Column column = table.getTable().columns().get(columnIndex);
         return new RejectedWriteException("column " + column.name() + " of type "
                 + table.getLocal().getColumn(column.name()).type() + " cannot store this " + column.sqlType()
-                + " value exactly");
+                + " value exactly" + (table.getLocal().hasTriggers() ? ", or a local trigger changes it" : ""));
     }
 }

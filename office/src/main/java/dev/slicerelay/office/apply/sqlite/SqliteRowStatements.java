@@ -86,10 +86,7 @@ final class SqliteRowStatements implements RowStatements {
         if (staging != null) {
             return executeRows(staging.getStatements().getInsert(true), rows, true);
         }
-        // OR IGNORE would keep the effects of a BEFORE trigger on a row that it skips.
-        return table.getLocal().hasTriggers()
-                ? insertRows(table, rows)
-                : executeRows(getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
+        return executeRows(getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
     }
 
     @Override

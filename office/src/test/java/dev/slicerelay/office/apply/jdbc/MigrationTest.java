@@ -238,6 +238,20 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void keepsLocalValuesWhileTheSourceReplacesAForeignKey() throws SQLException {
+        office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 'top' WHERE id = 1");
+        selectSchema("part#2: id integer; item_id integer");
+        office.reconcileRows("part|1|1");
+        assertThat(office.queryRows("SELECT id FROM item")).containsExactly("1");
+
+        selectSchema(ITEM, PART);
+        office.reconcileRows(ROWS);
+
+        assertThat(office.queryRows("SELECT id, shelf FROM item WHERE shelf IS NOT NULL"))
+                .containsExactly("1|top");
+    }
+
+    @Test
     void keepsUniqueIndexThatALocalForeignKeyNeeds() throws SQLException {
         addLocalReferenceToCode();
         selectSchema("item: id integer; code text; name text", PART);

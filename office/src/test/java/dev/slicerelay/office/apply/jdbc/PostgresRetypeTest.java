@@ -48,6 +48,25 @@ class PostgresRetypeTest {
     }
 
     @Test
+    void showsOpenTransactionTheWholeDeliveryIfValuesCannotBeConverted() throws SQLException {
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity date", PART));
+        office.reconcileRows("item|1|2024-01-01", "item|2|2024-01-02", "part|1|1", "part|2|2");
+
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|2024-01-01", "2|2|2024-01-02");
+    }
+
+    @Test
+    void showsOpenTransactionTheWholeDeliveryIfKeysCannotBeConverted() throws SQLException {
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+        office.setSchema(
+                TestSchemas.parseSchema("item: id date; quantity integer", "part: id integer; item_id date > item.id"));
+        office.reconcileRows("item|2024-01-01|10", "part|1|2024-01-01");
+
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|2024-01-01|10");
+    }
+
+    @Test
     void waitsForTransactionThatPrecedesLastDelivery() throws SQLException {
         office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ");
         String processId = office.queryRows("SELECT pg_backend_pid()").getFirst();

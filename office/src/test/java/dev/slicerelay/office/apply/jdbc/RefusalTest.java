@@ -35,6 +35,28 @@ class RefusalTest extends OfficeTestBase {
     }
 
     @Test
+    void parksRowsThatALocalTriggerWouldAlter() throws SQLException {
+        office.deliverChanges("+product|1|a|APPLE|null");
+        office.deliverChanges();
+        office.executeSql(
+                engine == TestOffice.Engine.SQLITE
+                        ? new String[] {
+                            "CREATE TRIGGER on_insert AFTER INSERT ON product BEGIN UPDATE product SET name = upper(name) WHERE id = new.id; END",
+                            "CREATE TRIGGER on_update AFTER UPDATE ON product BEGIN UPDATE product SET name = upper(name) WHERE id = new.id; END"
+                        }
+                        : new String[] {
+                            "CREATE FUNCTION capitalize() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.name = upper(new.name); RETURN new; END'",
+                            "CREATE TRIGGER on_write BEFORE INSERT OR UPDATE ON product FOR EACH ROW EXECUTE FUNCTION capitalize()"
+                        });
+        auditOffice();
+        office.deliverChanges("~product|1|a|Apricot|null", "+product|2|b|Bean|null", "+product|3|c|CORN|null");
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|1", "PARKED product|2");
+        assertThat(office.readEntries().getFirst().reason()).contains("column name", "local trigger");
+        assertThat(office.queryRows("SELECT name FROM product ORDER BY id")).containsExactly("APPLE", "CORN");
+    }
+
+    @Test
     void parkedUpdateKeepsOldVersionAndClearsWhenTheRowChanges() throws SQLException {
         office.deliverChanges("+kind|1|Leaf|2", "+kind|2|Root|null", "+product|1|a|Apple|1");
         office.addRefusal("kind", "UPDATE", "new.name = 'Bad'");

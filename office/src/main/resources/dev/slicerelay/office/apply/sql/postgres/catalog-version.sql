@@ -1,8 +1,10 @@
--- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, a rule
--- or an inheritance child is added or dropped, or a replicated table is rewritten, as for a narrower column type; and
+-- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, a rule,
+-- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten, as for a narrower column type; and
 -- whether any constraint is deferred only on request.
 SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
-        + (SELECT coalesce(sum(pg_relation_filenode(tgrelid)::bigint), 0) FROM pg_trigger WHERE tgname = '_slicerelay_notify')
+        + (SELECT coalesce(sum(pg_relation_filenode(tgrelid)::bigint
+                + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal)), 0)
+            FROM pg_trigger own WHERE tgname = '_slicerelay_notify')
         + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1')
         + (SELECT coalesce(sum(inhrelid::bigint), 0) FROM pg_inherits
             WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = inhparent AND tgname = '_slicerelay_notify' OFFSET 0)),
