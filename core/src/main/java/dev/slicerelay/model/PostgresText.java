@@ -51,6 +51,11 @@ public final class PostgresText {
         return parseLong(column, bytes, 0, bytes.length);
     }
 
+    public static void parseValue(Column column, String text, RowWriter output) {
+        byte[] bytes = text.getBytes(UTF_8);
+        parseValue(column, bytes, 0, bytes.length, output);
+    }
+
     /** Adds one value to {@code output}, or throws {@link MalformedDataException}. A numeric keeps its scale. */
     public static void parseValue(Column column, byte[] text, int offset, int length, RowWriter output) {
         if (column.kind().isLong()) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
@@ -27,8 +25,7 @@ record Operand(
         if (text == null) {
             writer.addNull();
         } else {
-            byte[] bytes = text.getBytes(UTF_8);
-            PostgresText.parseValue(column, bytes, 0, bytes.length, writer);
+            PostgresText.parseValue(column, text, writer);
         }
         return new Operand(column, type, Collation.NONE, 0, new RowReader(List.of(column)).wrap(writer.finishRow()));
     }

@@ -174,8 +174,10 @@ public final class BoundTable {
         return columnMatches.get(column).expression();
     }
 
-    public List<Column> getKeyColumns() {
-        return keyColumns;
+    /** Returns the index of each named column, or -1 for a local column. */
+    List<Integer> findColumns(List<String> names) {
+        List<String> replicated = table.columns().stream().map(Column::name).toList();
+        return names.stream().map(name -> local.findIndex(replicated, name)).toList();
     }
 
     /** Returns the columns that the office database does not generate itself. */

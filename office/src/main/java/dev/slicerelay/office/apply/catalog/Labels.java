@@ -21,8 +21,7 @@ public final class Labels {
     }
 
     public static List<String> formatKey(Table table, byte[] key) {
-        List<Column> columns = new ArrayList<>();
-        table.keyColumns().forEach(column -> columns.add(table.columns().get(column)));
+        List<Column> columns = table.getColumns(table.keyColumns());
         Row row = new RowReader(columns).wrap(key);
         List<String> values = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.PostgresText;
@@ -86,11 +84,6 @@ public abstract class ValueCodec {
 
     public static String trimFraction(String number) {
         return number.indexOf('.') < 0 ? number : number.replaceFirst("\\.?0*\\z", "");
-    }
-
-    public static void parseText(Column column, String text, RowWriter output) {
-        byte[] bytes = text.getBytes(UTF_8);
-        PostgresText.parseValue(column, bytes, 0, bytes.length, output);
     }
 
     private static boolean isUnrepresentable(Column column, Row row, int index) {

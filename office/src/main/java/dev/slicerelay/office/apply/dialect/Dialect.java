@@ -147,7 +147,7 @@ public interface Dialect extends AutoCloseable {
             }
             try {
                 if (!writesOnlyRows || !isUnchangedSince(mark)) {
-                    session.executeUpdate("ROLLBACK TO _slicerelay");
+                    rollbackToSavepoint();
                 }
                 session.executeUpdate("RELEASE _slicerelay");
                 return error;
@@ -158,5 +158,10 @@ public interface Dialect extends AutoCloseable {
         }
         session.executeUpdate("RELEASE _slicerelay");
         return null;
+    }
+
+    /** Undoes the writes of the current {@link #runInSavepoint} action so far. */
+    default void rollbackToSavepoint() throws SQLException {
+        getSession().executeUpdate("ROLLBACK TO _slicerelay");
     }
 }

@@ -124,7 +124,7 @@ final class PostgresRowStatements implements RowStatements {
                     consumer.accept(result.getString(1), result.getRow() - 1);
                 }
             });
-            session.executeUpdate("ROLLBACK TO _slicerelay");
+            dialect.rollbackToSavepoint();
         });
     }
 

@@ -35,7 +35,8 @@ final class PostgresValueCodec extends ValueCodec {
     @Override
     public void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
         String text = value.toString();
-        parseText(column, isCompared && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
+        PostgresText.parseValue(
+                column, isCompared && column.kind() == ValueKind.NUMERIC ? trimFraction(text) : text, output);
     }
 
     /** The output function of xml removes a leading line feed, whereas the cast to text returns the stored value. */

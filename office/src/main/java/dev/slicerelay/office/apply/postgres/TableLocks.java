@@ -35,8 +35,8 @@ final class TableLocks {
                 order.add(table);
             }
         }
-        long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-        while (!order.isEmpty() && System.nanoTime() - deadline < 0) {
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (!order.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             int failedIndex = tryLockTables(session, order);
             if (failedIndex < 0) {
                 return;

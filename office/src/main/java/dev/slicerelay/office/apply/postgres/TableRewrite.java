@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -9,8 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -43,14 +43,14 @@ final class TableRewrite {
 
     /** Waits for the transactions that may not see the last delivery. Call it before taking a lock that blocks readers. */
     void awaitOlderSnapshots() throws SQLException {
-        long deadline = System.nanoTime() + SNAPSHOT_TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + SNAPSHOT_TIMEOUT.toNanos();
         for (String transaction :
                 session.queryList(SqlText.loadResource("postgres/older-snapshots"), result -> result.getString(1))) {
             long processId;
             while ((processId = session.queryLong(
                             "SELECT coalesce(min(pid), 0) FROM pg_locks WHERE virtualtransaction = ?", transaction))
                     != 0) {
-                if (System.nanoTime() - deadline > 0) {
+                if (System.nanoTime() - deadlineNanos > 0) {
                     throw new SQLException(
                             "a column type cannot change until the open transaction of process " + processId + " ends");
                 }
@@ -120,11 +120,8 @@ final class TableRewrite {
         CopyManager manager = session.getConnection().unwrap(PGConnection.class).getCopyAPI();
         for (Leaf leaf : leaves) {
             String table = leaf.sqlName();
-            try (FileChannel file = FileChannel.open(
-                    Files.createTempFile("slicerelay-", ".copy"),
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE)) {
+            try (FileChannel file = FileOperations.openTemporaryFile(
+                    Path.of(System.getProperty("java.io.tmpdir")), "slicerelay-", ".copy")) {
                 OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file));
                 manager.copyOut("COPY " + table + " TO STDOUT", output);
                 output.flush();

@@ -139,7 +139,7 @@ public final class BulkLoad {
         }
         for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
             if (dialect.hasOrphanInBulkMode(key)) {
-                throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + key.child());
+                throw RejectedWriteException.forOrphan(key.child());
             }
         }
     }

@@ -173,7 +173,7 @@ public final class ChangeApplier {
         }
     }
 
-    /** Deletes and cycles are judged by table, since they also depend on references that only the stored rows have. */
+    /** Deletes and cycles are tested by table, since they also depend on references that only the stored rows have. */
     private boolean isNearPendingChanges(BoundTable table, boolean isDelete, RowBatch rows) {
         return isNearPendingTables(table)
                 && (isDelete

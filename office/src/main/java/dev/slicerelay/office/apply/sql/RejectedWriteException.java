@@ -7,4 +7,8 @@ public final class RejectedWriteException extends SQLException {
     public RejectedWriteException(String message) {
         super(message);
     }
+
+    public static RejectedWriteException forOrphan(TableName childTable) {
+        return new RejectedWriteException("FOREIGN KEY constraint failed in table " + childTable);
+    }
 }

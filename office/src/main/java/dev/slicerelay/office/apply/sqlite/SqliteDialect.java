@@ -264,7 +264,7 @@ final class SqliteDialect implements Dialect {
         return () -> {
             for (Map.Entry<TableName, Long> initial : initialCounts.entrySet()) {
                 if (countOrphans(initial.getKey()) > initial.getValue()) {
-                    throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + initial.getKey());
+                    throw RejectedWriteException.forOrphan(initial.getKey());
                 }
             }
         };

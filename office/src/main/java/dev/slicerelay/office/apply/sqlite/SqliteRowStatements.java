@@ -132,7 +132,7 @@ final class SqliteRowStatements implements RowStatements {
                 }
             }
             if (!dialect.isUnchangedSince(mark)) {
-                session.executeUpdate("ROLLBACK TO _slicerelay");
+                dialect.rollbackToSavepoint();
             }
         });
     }

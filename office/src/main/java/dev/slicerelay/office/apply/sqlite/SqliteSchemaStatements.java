@@ -135,7 +135,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         for (NewForeignKeys keys : additions) {
             for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(keys.table())) {
                 if (keys.validate() && dialect.hasUndetectedOrphan(key)) {
-                    throw new RejectedWriteException("FOREIGN KEY constraint failed in table " + keys.table());
+                    throw RejectedWriteException.forOrphan(keys.table());
                 }
             }
         }
