@@ -5,7 +5,6 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Token;
-import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -82,8 +81,7 @@ final class TokenCommand {
             if (selection.all && outputDirectory == null) {
                 throw new ConfigurationException("--all writes one file for each office; add --output-dir DIR");
             }
-            Definition definition = Installation.readDefinition(source);
-            Table offices = definition.schema().getTable(definition.officesTable());
+            Table offices = Installation.readDefinition(source).getOfficesTable();
             if (outputDirectory != null && !Files.isWritable(Files.createDirectories(outputDirectory))) {
                 throw new AccessDeniedException(outputDirectory.toString());
             }

@@ -1,9 +1,9 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Exception pages on their way to the source. Any thread adds pages, and the publisher's thread stores them. */
 final class ExceptionQueue {
     private static final String STORE_PAGE =
-            FileOperations.readResource(ExceptionQueue.class, "store-exception-page.sql");
+            Sql.getResource(ExceptionQueue.class, "store-exception-page.sql");
     private static final int BATCH_PAGE_COUNT = 128;
 
     /** Limits the space that one office can occupy in the source. */

@@ -38,9 +38,7 @@ public final class OfficeIds {
             resolvedIds.add(
                     knownIds.contains(officeId)
                             ? officeId
-                            : new TokenStore(source)
-                                    .resolveOfficeId(
-                                            definition.schema().getTable(definition.officesTable()), officeId));
+                            : new TokenStore(source).resolveOfficeId(definition.getOfficesTable(), officeId));
         }
         return resolvedIds;
     }

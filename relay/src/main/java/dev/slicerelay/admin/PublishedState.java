@@ -1,6 +1,5 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,8 +27,7 @@ final class PublishedState {
 
     /** Returns the query in the resource {@code name}, which may use the relations {@code relay} and {@code office}. */
     static String loadQuery(String name) {
-        return FileOperations.readResource(PublishedState.class, "current-state.sql")
-                + FileOperations.readResource(PublishedState.class, name);
+        return Sql.getResource(PublishedState.class, "current-state.sql") + Sql.getResource(PublishedState.class, name);
     }
 
     static List<RelayRow> readRelays(Connection connection) throws SQLException {

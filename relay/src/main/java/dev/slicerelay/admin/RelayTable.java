@@ -1,6 +1,5 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One relay's row of {@code relay_state}, and when it is due to be written. Not thread-safe. */
 final class RelayTable {
-    private static final String STORE_RELAY = FileOperations.readResource(RelayTable.class, "store-relay.sql");
+    private static final String STORE_RELAY = Sql.getResource(RelayTable.class, "store-relay.sql");
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 

@@ -1,7 +1,6 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One relay's rows of {@code office_state}, and which of them are due to be written. Not thread-safe. */
 final class SessionTable {
-    private static final String STORE_OFFICES = FileOperations.readResource(SessionTable.class, "store-offices.sql");
+    private static final String STORE_OFFICES = Sql.getResource(SessionTable.class, "store-offices.sql");
     private static final long MIN_PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Routine progress costs the source at most 100 row updates a second, whatever the number of offices. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.source.Source;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
-    private static final String POLL_SOURCE = FileOperations.readResource(StatePublisher.class, "poll-source.sql");
+    private static final String POLL_SOURCE = Sql.getResource(StatePublisher.class, "poll-source.sql");
     private static final long POLL_INTERVAL_MILLIS = 200;
     private static final long MIN_POLL_INTERVAL_MILLIS = 10;
     private static final long RETRY_INTERVAL_MILLIS = 1_000;
@@ -65,7 +64,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
 
     /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
     public static String getInstallScript() {
-        return FileOperations.readResource(StatePublisher.class, "install.sql");
+        return Sql.getResource(StatePublisher.class, "install.sql");
     }
 
     public void start(RelayOperations operations) {
@@ -128,9 +127,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private void publishUntilFailure(RelayOperations operations) throws InterruptedException {
         try (Connection connection = source.openConnection()) {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
-            Sql.executeUpdate(connection, FileOperations.readResource(StatePublisher.class, "prune-state.sql"));
-            Sql.executeUpdate(
-                    connection, FileOperations.readResource(StatePublisher.class, "close-sessions.sql"), relay);
+            Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
+            Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "close-sessions.sql"), relay);
             sessions.markAllUnstored();
             while (!closed) {
                 publishChanges(connection, operations, true);
@@ -152,13 +150,11 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private void publishChanges(Connection connection, RelayOperations operations, boolean running)
             throws SQLException {
         RelayOperations.RelayState state = operations.getState();
-        SourcePoll poll = Sql.queryRows(
-                        connection,
-                        POLL_SOURCE,
-                        row -> new SourcePoll(
-                                row.getLong(1) - System.nanoTime() / 1000, row.getLong(2), row.getLong(3)),
-                        state.position().horizon())
-                .getFirst();
+        SourcePoll poll = Sql.queryOneRow(
+                connection,
+                POLL_SOURCE,
+                row -> new SourcePoll(row.getLong(1) - System.nanoTime() / 1000, row.getLong(2), row.getLong(3)),
+                state.position().horizon());
         exceptions.storeBatch(connection);
         for (String officeId : List.copyOf(closedSessions.keySet())) {
             ClosedSession session = requireNonNull(closedSessions.remove(officeId));

@@ -1,9 +1,8 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
-import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,9 +31,6 @@ public final class ChangeFeed implements AutoCloseable {
 
     private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
-    private static final Duration BLOCKED_DELAY = Duration.ofSeconds(1);
-    private static final int MAX_FAILURE_DELAY_SECONDS = 15;
 
     private final Source source;
     private final ChangeSink sink;
@@ -47,14 +43,11 @@ public final class ChangeFeed implements AutoCloseable {
     private volatile @Nullable Connection activeConnection;
 
     // Owned by the capture thread.
+    private final FeedFailureReporter failures;
     private @Nullable FeedCursor cursor;
     private Position resumePosition = Position.NONE;
     private long resumeDefinitionId;
-    private String lastFailure = "";
-    private String lastBlockedReason = "";
-    private int copyFailureCount;
     private long reachedHorizon;
-    private long lastFailureHorizon;
 
     /**
      * The settings of a feed.
@@ -69,6 +62,7 @@ public final class ChangeFeed implements AutoCloseable {
         this.source = source;
         this.sink = sink;
         maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
+        failures = new FeedFailureReporter(sink, maintainer);
         cursorFactory = new FeedCursorFactory(
                 source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
     }
@@ -108,7 +102,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     private void runFeed() {
-        String settings = FileOperations.readResource(ChangeFeed.class, "feed-settings.sql");
+        String settings = Sql.getResource(ChangeFeed.class, "feed-settings.sql");
         while (!isClosed()) {
             try (Connection connection = CaptureConnections.openConnection(source, settings)) {
                 activeConnection = connection;
@@ -118,7 +112,7 @@ public final class ChangeFeed implements AutoCloseable {
             } catch (SQLException | IOException | RuntimeException e) {
                 maintainer.abortRead();
                 if (!isClosed()) {
-                    awaitClose(reportFailure(e).toNanos());
+                    awaitClose(failures.reportFailure(e, reachedHorizon).toNanos());
                 }
             }
         }
@@ -170,58 +164,12 @@ public final class ChangeFeed implements AutoCloseable {
             if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {
                 CatalogRecorder.recordCatalog(source, retryLimit);
             }
-            if (confirmations.confirmPoll(connection, poll, startNanos, sink) && !lastFailure.isEmpty()) {
-                LOG.info("Capture has resumed at horizon {}", current.getHorizonNumber());
-                lastFailure = "";
-                lastBlockedReason = "";
-                copyFailureCount = 0;
-                maintainer.setBlocked(false);
+            if (confirmations.confirmPoll(connection, poll, startNanos, sink)) {
+                failures.reportSuccess(current.getHorizonNumber());
             }
             Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
             awaitClose(startNanos + interval.toNanos() - System.nanoTime());
         }
-    }
-
-    /** Returns the delay before the next attempt. */
-    private Duration reportFailure(Exception failure) {
-        boolean fromSource = failure instanceof SQLException || failure instanceof ConfigurationException;
-        String message = fromSource
-                ? String.valueOf(failure.getMessage())
-                : "the relay cannot apply changes: " + failure
-                        + (failure.getCause() == null
-                                ? ""
-                                : ": " + failure.getCause().getMessage());
-        boolean repeated = message.equals(lastFailure);
-        boolean hasAdvanced = reachedHorizon != lastFailureHorizon;
-        lastFailure = message;
-        lastFailureHorizon = reachedHorizon;
-        if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
-            if (!repeated) {
-                LOG.warn("Reconnecting to the source: {}", message);
-            }
-            return RECONNECT_DELAY;
-        }
-        if ((!repeated || hasAdvanced) && failure instanceof SQLException error && Retries.isLostRace(error)) {
-            LOG.info("Retrying, because {}", message);
-            return RECONNECT_DELAY;
-        }
-        if (failure instanceof SQLException error && Retries.isLockUnavailable(error)) {
-            // This is routine during a migration.
-            if (!repeated) {
-                LOG.info(
-                        "Waiting for a source transaction to release a table lock: {}",
-                        message.replaceFirst("^ERROR: ", ""));
-            }
-        } else if (!message.equals(lastBlockedReason)) {
-            lastBlockedReason = message;
-            LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
-        }
-        sink.reportBlocked(message);
-        maintainer.setBlocked(failure instanceof ConfigurationException);
-        // Each retry after a failure of the sink or an unreadable row copies the source again.
-        return fromSource && !(failure instanceof SQLException error && Source.isDataError(error))
-                ? BLOCKED_DELAY
-                : Duration.ofSeconds(Math.min(++copyFailureCount, MAX_FAILURE_DELAY_SECONDS));
     }
 
     private void awaitClose(long timeoutNanos) {

@@ -89,11 +89,7 @@ final class JournalMaintainer implements AutoCloseable {
     /** Leases the latest horizon immediately, instead of the checkpoint that the rebuild discards. */
     void beginRebuild(Connection connection) throws SQLException {
         durableProgress = null;
-        beginRead(Sql.queryRows(
-                        connection,
-                        Sql.getResource(JournalMaintainer.class, "read-latest-number.sql"),
-                        row -> row.getLong(1))
-                .getFirst());
+        beginRead(Sql.queryLong(connection, Sql.getResource(JournalMaintainer.class, "read-latest-number.sql")));
         renewLease(connection);
     }
 

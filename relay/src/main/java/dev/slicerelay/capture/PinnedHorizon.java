@@ -97,11 +97,10 @@ public final class PinnedHorizon {
             Connection snapshot, LockWatchdog watchdog, Connection writer, boolean reservesNumber) throws SQLException {
         record Locks(long catalogStateId, String statement) {}
         // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
-        Locks locks = Sql.queryRows(
-                        writer,
-                        Sql.getResource(PinnedHorizon.class, "build-lock-statement.sql"),
-                        row -> new Locks(row.getLong(1), row.getString(2)))
-                .getFirst();
+        Locks locks = Sql.queryOneRow(
+                writer,
+                Sql.getResource(PinnedHorizon.class, "build-lock-statement.sql"),
+                row -> new Locks(row.getLong(1), row.getString(2)));
         // LOCK takes no snapshot, so the transaction's snapshot is later than the locks.
         Sql.executeScript(snapshot, "SAVEPOINT locks;" + locks.statement());
         if (reservesNumber) {
@@ -164,11 +163,10 @@ public final class PinnedHorizon {
     String exportSnapshot() throws SQLException {
         // A subtransaction cannot export its snapshot.
         Sql.executeScript(connection, "RELEASE SAVEPOINT locks");
-        return Sql.queryRows(
-                                connection,
-                                Sql.getResource(PinnedHorizon.class, "export-snapshot.sql"),
-                                row -> row.getString(1))
-                        .getFirst()
+        return Sql.queryOneRow(
+                        connection,
+                        Sql.getResource(PinnedHorizon.class, "export-snapshot.sql"),
+                        row -> row.getString(1))
                 + lockStatement;
     }
 

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param pendingChanges whether a change has committed after {@code latestHorizon}
  * @param oldestTransaction the oldest open writing transaction that this role may see
  * @param blockedReason why no horizon can be appended, with the fix
- * @param nowMicros the source's clock
  */
 public record SourceStatus(
         Position latestHorizon,
@@ -30,8 +29,7 @@ public record SourceStatus(
         boolean pendingChanges,
         @Nullable OpenTransaction oldestTransaction,
         @Nullable String blockedReason,
-        History history,
-        long nowMicros) {
+        History history) {
 
     /** An open transaction. A prepared one has the {@code pid} 0. */
     public record OpenTransaction(int pid, Duration age) {}
@@ -41,22 +39,20 @@ public record SourceStatus(
             Installation.readRules(connection);
             String blockedReason = Horizons.readCandidate(connection).isPresent() ? null : findBlockedReason(source);
             History history = Installation.readHistory(connection);
-            return Sql.queryRows(
-                            connection,
-                            Sql.getResource(SourceStatus.class, "read-status.sql"),
-                            row -> new SourceStatus(
-                                    new Position(row.getLong(1), row.getLong(2), row.getLong(3)),
-                                    row.getLong("journal_bytes"),
-                                    readDuration(row, "journal_age_micros"),
-                                    row.getBoolean("pending_changes"),
-                                    row.getObject("pid") == null
-                                            ? null
-                                            : new OpenTransaction(
-                                                    row.getInt("pid"), readDuration(row, "transaction_age_micros")),
-                                    blockedReason,
-                                    history,
-                                    row.getLong("now_micros")))
-                    .getFirst();
+            return Sql.queryOneRow(
+                    connection,
+                    Sql.getResource(SourceStatus.class, "read-status.sql"),
+                    row -> new SourceStatus(
+                            new Position(row.getLong(1), row.getLong(2), row.getLong(3)),
+                            row.getLong("journal_bytes"),
+                            readDuration(row, "journal_age_micros"),
+                            row.getBoolean("pending_changes"),
+                            row.getObject("pid") == null
+                                    ? null
+                                    : new OpenTransaction(
+                                            row.getInt("pid"), readDuration(row, "transaction_age_micros")),
+                            blockedReason,
+                            history));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,10 +15,8 @@ import java.util.Map;
  * than its rows is rewritten.
  */
 final class StateTableVacuum {
-    private static final String READ_CUTOFF =
-            FileOperations.readResource(StateTableVacuum.class, "read-vacuum-cutoff.sql");
-    private static final String READ_TABLES =
-            FileOperations.readResource(StateTableVacuum.class, "read-state-tables.sql");
+    private static final String READ_CUTOFF = Sql.getResource(StateTableVacuum.class, "read-vacuum-cutoff.sql");
+    private static final String READ_TABLES = Sql.getResource(StateTableVacuum.class, "read-state-tables.sql");
 
     /** Spans several checkpoints, after each of which few horizons remain. */
     static final int OVERSIZED_COUNT_BEFORE_REWRITE = 8;
@@ -34,8 +31,8 @@ final class StateTableVacuum {
     private record StateTable(String sqlName, boolean oversized) {}
 
     void vacuumTables(Connection connection) throws SQLException {
-        Cutoff cutoff = Sql.queryRows(connection, READ_CUTOFF, row -> new Cutoff(row.getString(1), row.getBoolean(2)))
-                .getFirst();
+        Cutoff cutoff =
+                Sql.queryOneRow(connection, READ_CUTOFF, row -> new Cutoff(row.getString(1), row.getBoolean(2)));
         boolean advanced = !cutoff.xid().equals(previousCutoffXid);
         // Behind one old snapshot, each scan would be longer than the last and reclaim nothing.
         if (!advanced && cutoff.precedesHorizons()) {

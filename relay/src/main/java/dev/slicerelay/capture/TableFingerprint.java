@@ -43,11 +43,8 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
         Set<String> typeVersions = readTypeVersions(connection, tableId);
         long firstReliableXid = previous == null ? 0 : previous.firstReliableXid;
         if (previous != null && !typeVersions.containsAll(previous.typeVersions)) {
-            firstReliableXid = Sql.queryRows(
-                            connection,
-                            Sql.getResource(TableFingerprint.class, "read-transaction-id.sql"),
-                            row -> row.getLong(1))
-                    .getFirst();
+            firstReliableXid =
+                    Sql.queryLong(connection, Sql.getResource(TableFingerprint.class, "read-transaction-id.sql"));
         }
         return new TableFingerprint(tableId, leaves, typeVersions, firstReliableXid);
     }

@@ -102,8 +102,7 @@ final class TriggerChange {
 
     /** Leaves a writer half of its own timeout. */
     private long readMaxLockTimeoutMillis() throws SQLException {
-        long writerTimeoutMillis = Sql.queryRows(connection, READ_WRITER_TIMEOUT, row -> row.getLong(1))
-                .getFirst();
+        long writerTimeoutMillis = Sql.queryLong(connection, READ_WRITER_TIMEOUT);
         return writerTimeoutMillis == 0
                 ? MAX_LOCK_TIMEOUT_MILLIS
                 : Math.min(MAX_LOCK_TIMEOUT_MILLIS, writerTimeoutMillis / 2);

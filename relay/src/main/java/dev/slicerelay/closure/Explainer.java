@@ -38,7 +38,7 @@ final class Explainer {
     private final int slot;
 
     /** For each flow, the value id and the row id of each source row that has the office, sorted. */
-    private final Map<Flow.ToParent, long[]> heldChildren = new HashMap<>();
+    private final Map<Flow.ToParent, long[]> memberChildren = new HashMap<>();
 
     Explainer(Definition definition, OfficeSets sets, int slot) {
         this.definition = definition;
@@ -72,7 +72,7 @@ final class Explainer {
             for (Flow flow : node.layer().inputs) {
                 boolean isInternal = flow.source().hasInternalOutput(flow);
                 List<Step> sources = (isInternal && flow instanceof Flow.ToParent toParent
-                                ? findHeldChildren(toParent, node.row())
+                                ? findMemberChildren(toParent, node.row())
                                 : flow.findSourceRows(node.row()))
                         .mapToObj(row -> new Node(flow.source(), row))
                         .filter(source -> hasOffice(source) && visited.add(source))
@@ -89,8 +89,8 @@ final class Explainer {
     }
 
     /** Scans the source once and not for each row of a cycle, because the writer is excluded meanwhile. */
-    private IntStream findHeldChildren(Flow.ToParent flow, int row) {
-        long[] references = heldChildren.computeIfAbsent(
+    private IntStream findMemberChildren(Flow.ToParent flow, int row) {
+        long[] references = memberChildren.computeIfAbsent(
                 flow,
                 _ -> IntStream.range(0, flow.source().table.getRowLimit())
                         .filter(child -> flow.edge().getValue(child) != Slices.NOT_FOUND

@@ -16,6 +16,10 @@ record Catalog(long id, Map<Long, SourceTable> tables) {
         return requireNonNull(tables.get(tableId));
     }
 
+    SourceColumn getParentColumn(SourceTable.Reference key, int index) {
+        return getTable(key.parentId()).getColumn(key.parentColumnIds().get(index));
+    }
+
     Optional<SourceTable> findTable(Name name) {
         return name.findMatch(tables.values(), SourceTable::getDisplayName)
                 .or(() -> name.findMatch(tables.values(), SourceTable::getQualifiedName));

@@ -2,7 +2,6 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
@@ -49,11 +48,10 @@ final class CatalogReader {
     }
 
     static Catalog readCatalog(Connection connection) throws SQLException {
-        long catalogId = Sql.queryRows(
-                        connection,
-                        "SELECT system_identifier, oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
-                        row -> Hashing.addLong(row.getLong(1), row.getLong(2)))
-                .getFirst();
+        long catalogId = Sql.queryOneRow(
+                connection,
+                "SELECT system_identifier, oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
+                row -> Hashing.addLong(row.getLong(1), row.getLong(2)));
         return new Catalog(catalogId, new CatalogReader(connection).readTables());
     }
 
@@ -218,7 +216,7 @@ final class CatalogReader {
     }
 
     private <T> List<T> queryResource(String resource, RowMapper<T> mapper) throws SQLException {
-        return Sql.queryRows(connection, FileOperations.readResource(CatalogReader.class, resource), mapper);
+        return Sql.queryRows(connection, Sql.getResource(CatalogReader.class, resource), mapper);
     }
 
     private record Relation(

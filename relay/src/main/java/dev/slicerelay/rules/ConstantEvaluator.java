@@ -48,8 +48,7 @@ final class ConstantEvaluator {
 
     @Nullable
     String evaluateText(String sql) throws SQLException {
-        return Sql.queryRows(connection, "SELECT (" + sql + ")::text", row -> Optional.ofNullable(row.getString(1)))
-                .getFirst()
+        return Sql.queryOneRow(connection, "SELECT (" + sql + ")::text", row -> Optional.ofNullable(row.getString(1)))
                 .orElse(null);
     }
 

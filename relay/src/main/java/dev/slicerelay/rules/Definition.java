@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,10 @@ import java.util.TreeMap;
 public record Definition(long id, Schema schema, int officesTable, boolean officesTableReplicated, List<Rule> rules) {
     public Definition {
         rules = List.copyOf(rules);
+    }
+
+    public Table getOfficesTable() {
+        return schema.getTable(officesTable);
     }
 
     /** Returns the tables that exist at offices, which have the same indexes as in {@link #schema}. */

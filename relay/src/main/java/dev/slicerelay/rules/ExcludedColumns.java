@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The columns that must never reach an office, each with the line of the rules file that excludes it. */
 final class ExcludedColumns {
@@ -16,6 +17,25 @@ final class ExcludedColumns {
 
     boolean containsColumn(SourceTable table, int columnId) {
         return lines.containsKey(new ColumnId(table.id(), columnId));
+    }
+
+    /** Returns the first candidate key with no excluded column, or fails. */
+    List<Integer> chooseKey(SourceTable table) {
+        List<List<Integer>> candidates = table.getCandidateKeys();
+        List<Integer> key = candidates.stream()
+                .filter(columnIds -> areIncluded(table, columnIds))
+                .findFirst()
+                .orElseGet(candidates::getFirst);
+        requireIncluded(table, key, "the table's key");
+        return key;
+    }
+
+    boolean areIncluded(SourceTable table, List<Integer> columnIds) {
+        return columnIds.stream().noneMatch(columnId -> containsColumn(table, columnId));
+    }
+
+    Stream<SourceColumn> getIncludedColumns(SourceTable table) {
+        return table.columns().stream().filter(column -> !containsColumn(table, column.id()));
     }
 
     /** Fails if any of {@code columnIds}, which {@code dependent} needs, is excluded. */

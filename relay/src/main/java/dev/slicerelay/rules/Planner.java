@@ -59,7 +59,7 @@ public final class Planner {
     }
 
     private RulesPlan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
-        Table offices = proposed.schema().getTable(proposed.officesTable());
+        Table offices = proposed.getOfficesTable();
         String idColumn = "office."
                 + Statements.quoteIdentifier(
                         offices.getColumns(offices.keyColumns()).getFirst().name());

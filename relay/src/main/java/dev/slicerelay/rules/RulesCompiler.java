@@ -57,8 +57,9 @@ public final class RulesCompiler {
             ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
         }
         excluded = resolver.resolveExclusions(file.getExclusions());
-        builder = new SchemaBuilder(catalog, excluded, ruleLines);
-        officeId = builder.getOfficeIdColumn(offices, file.getOfficesTable().line());
+        TableValidator validator = new TableValidator(catalog, excluded, ruleLines);
+        builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator);
+        officeId = validator.getOfficeIdColumn(offices, file.getOfficesTable().line());
     }
 
     /** Compiles installed rules. Names follow the objects in {@code bindings} through renames. */

@@ -2,7 +2,6 @@ package dev.slicerelay.rules;
 
 import static dev.slicerelay.io.Statements.quoteIdentifier;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -85,7 +84,7 @@ public final class SliceQuery implements AutoCloseable {
     long countCommonRows(int table, SliceQuery other, int otherTable) throws SQLException {
         String query = "SELECT count(*) FROM " + prefix + table + " JOIN " + other.prefix + otherTable
                 + " USING (relation, row_id)";
-        return Sql.queryRows(connection, query, row -> row.getLong(1)).getFirst();
+        return Sql.queryLong(connection, query);
     }
 
     static String quoteTable(Table table) {
@@ -102,7 +101,7 @@ public final class SliceQuery implements AutoCloseable {
     }
 
     private void applyRules(String officeId) throws SQLException {
-        Table offices = schema.getTable(definition.officesTable());
+        Table offices = definition.getOfficesTable();
         SourceColumn idColumn =
                 getSourceColumn(definition.officesTable(), offices.keyColumns().getFirst());
         String officeQuery = "SELECT FROM " + quoteTable(offices) + " office WHERE office."
@@ -187,7 +186,7 @@ public final class SliceQuery implements AutoCloseable {
     private void insertRows(int table, String filter, String subquery, Object... parameters) throws SQLException {
         String statement = String.format(
                 Locale.ROOT,
-                FileOperations.readResource(SliceQuery.class, "insert-slice-rows.sql"),
+                Sql.getResource(SliceQuery.class, "insert-slice-rows.sql"),
                 prefix + table,
                 rowCounts[table],
                 formatSourceTable(table),

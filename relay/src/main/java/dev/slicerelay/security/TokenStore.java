@@ -129,14 +129,13 @@ public final class TokenStore {
 
     /** Applies PostgreSQL's format() to {@code template} with the key column, the schema and the table. */
     private static String formatQuery(Connection connection, Table offices, String template) throws SQLException {
-        return Sql.queryRows(
-                        connection,
-                        Sql.getResource(TokenStore.class, "format-office-query.sql"),
-                        row -> row.getString(1),
-                        template,
-                        offices.getColumns(offices.keyColumns()).getFirst().name(),
-                        offices.namespace(),
-                        offices.name())
-                .getFirst();
+        return Sql.queryOneRow(
+                connection,
+                Sql.getResource(TokenStore.class, "format-office-query.sql"),
+                row -> row.getString(1),
+                template,
+                offices.getColumns(offices.keyColumns()).getFirst().name(),
+                offices.namespace(),
+                offices.name());
     }
 }

@@ -2,7 +2,6 @@ package dev.slicerelay.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.io.FileOperations;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,7 +22,7 @@ public final class LockWatchdog {
     public static final Duration DEFAULT_WAIT_LIMIT = Duration.ofMillis(250);
 
     private static final Logger LOG = LoggerFactory.getLogger(LockWatchdog.class);
-    private static final String WATCH_LOCKS = FileOperations.readResource(LockWatchdog.class, "watch-locks.sql");
+    private static final String WATCH_LOCKS = Sql.getResource(LockWatchdog.class, "watch-locks.sql");
     private static final int ADVISORY_LOCK_CLASS = 0x736c7277;
     private static final String PREEMPTED_STATE = "40001";
     private static final int RESULT_TIMEOUT_SECONDS = 2;

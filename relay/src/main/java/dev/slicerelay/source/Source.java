@@ -1,7 +1,6 @@
 package dev.slicerelay.source;
 
 import com.zaxxer.hikari.HikariDataSource;
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
@@ -20,7 +19,7 @@ public final class Source implements AutoCloseable {
 
     private static final int CONNECT_TIMEOUT_SECONDS = 10;
     private static final int POOL_SIZE = 4;
-    private static final String SESSION_SETTINGS = FileOperations.readResource(Source.class, "session-settings.sql");
+    private static final String SESSION_SETTINGS = Sql.getResource(Source.class, "session-settings.sql");
 
     private final PostgresUrl url;
     private final Properties properties;

@@ -51,6 +51,18 @@ public final class Sql {
         }
     }
 
+    /** Runs a query that always returns a row. */
+    public static <T> T queryOneRow(
+            Connection connection, String sql, RowMapper<T> mapper, @Nullable Object... parameters)
+            throws SQLException {
+        return queryRows(connection, sql, mapper, parameters).getFirst();
+    }
+
+    public static long queryLong(Connection connection, String sql, @Nullable Object... parameters)
+            throws SQLException {
+        return queryOneRow(connection, sql, row -> row.getLong(1), parameters);
+    }
+
     public static <T> Optional<T> queryFirstRow(
             Connection connection, String sql, RowMapper<T> mapper, @Nullable Object... parameters)
             throws SQLException {

@@ -4,8 +4,7 @@ SELECT latest.epoch, latest.number, slicerelay.to_micros(latest.created_at),
         WHERE EXISTS (TABLE slicerelay.journal)) AS journal_age_micros,
     CASE WHEN state.checksum = slicerelay.compute_checksum(state.relations, state.types)
         THEN slicerelay.has_records(latest.snapshot, pg_current_snapshot()) ELSE true END AS pending_changes,
-    oldest.pid, slicerelay.to_micros(now()) - slicerelay.to_micros(oldest.started_at) AS transaction_age_micros,
-    slicerelay.to_micros(now()) AS now_micros
+    oldest.pid, slicerelay.to_micros(now()) - slicerelay.to_micros(oldest.started_at) AS transaction_age_micros
 FROM slicerelay.installation
 LEFT JOIN (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest ON true
 LEFT JOIN slicerelay.catalog_state state ON state.first_horizon = latest.catalog_state

@@ -109,14 +109,14 @@ class MirrorDamageTest {
 
     @Test
     void failedCheckpointKeepsThePreviousOneAndLosesNoPage() throws IOException {
-        Path obstruction = directory.resolve("checkpoint.tmp");
+        Path temporaryManifest = directory.resolve("checkpoint.tmp");
         try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
             runTransaction(mirror);
-            Files.createDirectory(obstruction);
+            Files.createDirectory(temporaryManifest);
             assertThatThrownBy(() -> mirror.startCheckpoint().join()).hasCauseInstanceOf(UncheckedIOException.class);
             assertThat(directory.resolve("checkpoint"))
                     .hasBinaryContent(backups.getLast().get(directory.resolve("checkpoint")));
-            Files.delete(obstruction);
+            Files.delete(temporaryManifest);
             long pageFileBytes = Files.size(directory.resolve("pages"));
             mirror.startCheckpoint().join();
             assertThat(directory.resolve("pages"))

@@ -1,0 +1,161 @@
+package dev.slicerelay.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.rules.SourceTable.Reference;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Refuses a table that cannot be replicated exactly, at the line of the rule that reaches it. */
+final class TableValidator {
+    private final Catalog catalog;
+    private final ExcludedColumns excluded;
+    private final Map<Long, Origin> origins = new HashMap<>();
+    private final Map<String, String> officeTableNames = new HashMap<>();
+
+    /** {@code ruleLines} has the line of a rule for the id of each table that has one. */
+    TableValidator(Catalog catalog, ExcludedColumns excluded, Map<Long, Integer> ruleLines) {
+        this.catalog = catalog;
+        this.excluded = excluded;
+        ruleLines.forEach((id, line) -> origins.put(id, new Origin(line, "")));
+    }
+
+    /** Validates a table that has a rule or is the parent of a validated one, and returns the ids of its parents. */
+    List<Long> validateTable(long tableId) {
+        SourceTable table = catalog.getTable(tableId);
+        Origin origin = requireNonNull(origins.get(tableId));
+        requireCapturable(table, origin);
+        requireDistinctOfficeNames(table, origin);
+        requireStableValues(table, origin);
+        excluded.requireInheritedExcluded(catalog, table);
+        for (Reference key : table.references()) {
+            String description = "foreign key " + key.name();
+            excluded.requireIncluded(table, key.childColumnIds(), description);
+            excluded.requireIncluded(catalog.getTable(key.parentId()), key.parentColumnIds(), description);
+            findRefusal(table, key).ifPresent(refusal -> {
+                throw origin.createError(
+                        table, "has the " + description + ", which cannot be replicated exactly: " + refusal);
+            });
+            origins.putIfAbsent(
+                    key.parentId(), new Origin(origin.line, " (referenced by " + table.getDisplayName() + ")"));
+        }
+        return table.references().stream().map(Reference::parentId).toList();
+    }
+
+    SourceColumn getOfficeIdColumn(SourceTable offices, int line) {
+        Origin origin = new Origin(line, "");
+        requireCapturable(offices, origin);
+        List<Integer> key = excluded.chooseKey(offices);
+        if (key.size() != 1) {
+            throw origin.createError(
+                    offices,
+                    "has the key " + offices.getColumnNames(key)
+                            + ", but an office id is one column; name a table with a single integer, text or uuid key column");
+        }
+        SourceColumn column = offices.getColumn(key.getFirst());
+        if (!isOfficeIdType(column)) {
+            throw origin.createError(
+                    offices,
+                    "has the key column " + column.name() + " of type "
+                            + column.type().name()
+                            + ", which cannot be an office id; change it to an integer type, numeric(p, 0), text or uuid");
+        }
+        return column;
+    }
+
+    /** Returns whether a relay can derive the value's cast to text, which identifies the office, from its image. */
+    private static boolean isOfficeIdType(SourceColumn column) {
+        SourceType type = column.type();
+        return switch (column.replicated().kind()) {
+            case INTEGER, DECIMAL -> true;
+            case NUMERIC -> column.replicated().sqlType().endsWith(",0)");
+            default ->
+                type.isString()
+                        || type.name().equals("uuid")
+                        || !type.enumLabels().isEmpty();
+        };
+    }
+
+    private Optional<String> findRefusal(SourceTable child, Reference key) {
+        SourceTable parent = catalog.getTable(key.parentId());
+        Set<Integer> referenced = Set.copyOf(key.parentColumnIds());
+        if (parent.indexes().stream()
+                .noneMatch(index -> index.unique() && referenced.equals(Set.copyOf(index.columnIds())))) {
+            return Optional.of("it references one partition of " + parent.getDisplayName() + ", and "
+                    + parent.getColumnNames(key.parentColumnIds())
+                    + " is not unique across partitions; reference a key of the partitioned table");
+        }
+        return IntStream.range(0, key.childColumnIds().size())
+                .mapToObj(index -> KeyCompatibility.findRefusal(
+                        child.getColumn(key.childColumnIds().get(index)), catalog.getParentColumn(key, index)))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private static void requireCapturable(SourceTable table, Origin origin) {
+        if (table.refusal() != null) {
+            throw origin.createError(table, table.refusal());
+        }
+        // A foreign key ignores inheritance children, so a table that is only referenced needs just its own rows.
+        if (table.inherited() && origin.note.isEmpty()) {
+            throw origin.createError(
+                    table,
+                    "has inheritance children, across which its key is not unique; convert it to"
+                            + " declarative partitioning, or write rules for the child tables only");
+        }
+        if (table.getCandidateKeys().isEmpty()) {
+            throw origin.createError(
+                    table,
+                    "has neither a primary key nor a NOT NULL unique key; add one with ALTER TABLE "
+                            + table.getDisplayName() + " ADD PRIMARY KEY (...)");
+        }
+    }
+
+    private void requireStableValues(SourceTable table, Origin origin) {
+        excluded.getIncludedColumns(table)
+                .filter(column -> column.type().hasObjectNames())
+                .findFirst()
+                .ifPresent(column -> {
+                    throw origin.createError(
+                            table,
+                            "has the column " + column.name() + " of type "
+                                    + column.type().name()
+                                    + ", whose value changes without a write when an object that it names is renamed; change it to text, or list it under exclude_columns");
+                });
+    }
+
+    private void requireDistinctOfficeNames(SourceTable table, Origin origin) {
+        String name = Statements.foldAsciiCase(table.getDisplayName());
+        if (name.startsWith("_slicerelay") || name.startsWith("sqlite_")) {
+            throw origin.createError(
+                    table, "starts with _slicerelay or sqlite_, which office databases reserve; rename it");
+        }
+        String otherTable = officeTableNames.put(name, table.getDisplayName());
+        if (otherTable != null) {
+            throw origin.createError(
+                    table, "has the same name in SQLite as table " + otherTable + "; rename one of them");
+        }
+        Map<String, String> columnNames = new HashMap<>();
+        excluded.getIncludedColumns(table).forEach(column -> {
+            String otherColumn = columnNames.put(Statements.foldAsciiCase(column.name()), column.name());
+            if (otherColumn != null) {
+                throw origin.createError(
+                        table,
+                        "has the columns " + otherColumn + " and " + column.name()
+                                + ", which have the same name in SQLite; rename or exclude one of them");
+            }
+        });
+    }
+
+    /** The line of the rule that reaches a table and, for a table without a rule, a note that names its child. */
+    private record Origin(int line, String note) {
+        RulesException createError(SourceTable table, String refusal) {
+            return new RulesException(line, "table " + table.getDisplayName() + note + " " + refusal);
+        }
+    }
+}
