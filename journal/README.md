@@ -1,0 +1,62 @@
+# Journal
+
+Each entry records one decision or investigation: the problem, the options with their measurements, and what failed.
+Its figures describe the code of that time. The [manual](../README.md#manual) describes the present product, and
+[performance.md](../docs/performance.md) has the current figures and defines the targets T1 to T13.
+[guarantees.md](../docs/guarantees.md) defines the promises P1 to P6.
+
+## Source and capture
+
+- [Measurements that the design started from](starting-measurements.md)
+- [Capture format: row images or keys](capture-format.md)
+- [Horizons, catalog states and batch reads](capture-horizons.md)
+- [The cost of a transaction that stays open](open-transaction.md)
+- [Locking a table for a trigger change](trigger-lock.md)
+- [Hiding secrets from pg_read_all_data](source-secrets.md)
+- [Compiling rules so that they equal PostgreSQL](rules-compiler.md)
+- [Definition changes without a rebuild](definition-changes.md)
+
+## Relay
+
+- [Speed of the store and the closure](store.md)
+- [A parallel build and closure](parallel-closure.md)
+- [A relay's memory](relay-memory.md)
+- [A ledger with no state per office](ledger.md)
+- [One scan for a comparison](reconciliation.md)
+- [Publishing relay and office state](published-state.md)
+
+## Delivery
+
+- [The cost of a live delivery](live-deliveries.md)
+- [Whole rows or changed columns](update-format.md)
+- [Shared chunks of referenced parents](shared-parents.md)
+- [Applying a delivery as it arrives, or spooling it first](streaming-apply.md)
+- [Rows of many megabytes](large-rows.md)
+- [When an office changes relay](failover.md)
+- [TLS: the cipher suite for offices without the C2 compiler](tls.md)
+
+## Office
+
+- [Applying deliveries, and isolating refused rows](office-apply.md)
+- [SQLite's deferred check on a self-reference](sqlite-self-references.md)
+- [Making the SQLite office fast](office-speed.md)
+- [Large deliveries at SQLite offices](large-deliveries.md)
+- [Making the PostgreSQL office fast](postgres-office.md)
+
+## Benchmarks
+
+- [Benchmark harness](benchmark-harness.md)
+- [Baseline](baseline.md)
+- [Following the bottleneck on 1,500 offices](fleet.md)
+- [400 million rows on one machine](full-data.md)
+- [The comparison with logical replication](peer.md)
+- [Set-up and maintenance operations](breadth.md)
+
+## Tests and reviews
+
+- [The deterministic simulation](simulation.md)
+- [How the fault test knows the right answer](fault-test.md)
+- [Soaks](soak.md)
+- [Independent audit of the promises](promise-audit.md)
+- [Audit of assumptions](audit-of-assumptions.md)
+- [Design review](design-review.md)
