@@ -66,18 +66,19 @@ enum ValueType {
     String generateValue(RandomGenerator random) {
         return switch (this) {
             case CODE -> generateLetters(random, 3) + "-" + random.nextInt(100_000, 1_000_000);
-            case LABEL -> generateName(random) + " " + pickWord(random, WORDS);
+            case LABEL -> generateName(random) + " " + chooseWord(random, WORDS);
             case STATUS -> STATUSES.get(Zipf.drawRank(random, STATUSES.size(), 1.5));
             case SENTENCE ->
-                Stream.generate(() -> pickWord(random, WORDS))
+                Stream.generate(() -> chooseWord(random, WORDS))
                         .limit(random.nextInt(3, 12))
                         .collect(Collectors.joining(" ", generateName(random) + " ", "."));
-            case PERSON -> pickWord(random, FIRST_NAMES) + " " + generateName(random);
-            case COMPANY -> generateName(random) + " " + pickWord(random, COMPANY_SUFFIXES);
+            case PERSON -> chooseWord(random, FIRST_NAMES) + " " + generateName(random);
+            case COMPANY -> generateName(random) + " " + chooseWord(random, COMPANY_SUFFIXES);
             case PRODUCT_NAME ->
-                pickWord(random, ADJECTIVES) + " " + pickWord(random, ARTICLES) + " " + random.nextInt(2, 900) + " mm";
+                chooseWord(random, ADJECTIVES) + " " + chooseWord(random, ARTICLES) + " " + random.nextInt(2, 900)
+                        + " mm";
             case STREET ->
-                random.nextInt(1, 300) + " " + generateName(random) + " " + pickWord(random, STREET_SUFFIXES);
+                random.nextInt(1, 300) + " " + generateName(random) + " " + chooseWord(random, STREET_SUFFIXES);
             case CITY -> generateName(random);
             case POSTAL_CODE -> Integer.toString(random.nextInt(10_000, 100_000));
             case EMAIL -> (generateName(random) + "@" + generateName(random) + ".example").toLowerCase(Locale.ROOT);
@@ -101,7 +102,7 @@ enum ValueType {
     private static String generateName(RandomGenerator random) {
         StringBuilder name = new StringBuilder();
         for (int count = random.nextInt(2, 5); count > 0; count--) {
-            name.append(pickWord(random, SYLLABLES));
+            name.append(chooseWord(random, SYLLABLES));
         }
         name.setCharAt(0, Character.toUpperCase(name.charAt(0)));
         return name.toString();
@@ -115,7 +116,7 @@ enum ValueType {
         return BigDecimal.valueOf(unscaledValue, scale).toPlainString();
     }
 
-    private static String pickWord(RandomGenerator random, List<String> words) {
+    private static String chooseWord(RandomGenerator random, List<String> words) {
         return words.get(random.nextInt(words.size()));
     }
 

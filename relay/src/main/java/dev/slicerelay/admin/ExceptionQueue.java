@@ -18,8 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Exception pages on their way to the source. Any thread adds pages, and the publisher's thread stores them. */
 final class ExceptionQueue {
-    private static final String STORE_PAGE =
-            Sql.getResource(ExceptionQueue.class, "store-exception-page.sql");
+    private static final String STORE_PAGE = Sql.getResource(ExceptionQueue.class, "store-exception-page.sql");
     private static final int BATCH_PAGE_COUNT = 128;
 
     /** Limits the space that one office can occupy in the source. */

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,7 +49,7 @@ class EmbeddingExampleTest {
                 cluster.getDirectory().resolve("tokens/2.token").toString(),
                 database.getTarget());
 
-        ChildProcess example = ChildProcess.start(command, Map.of(), output, "KILL");
+        ChildProcess example = ChildProcess.start(command, output, "KILL");
         try {
             cluster.runCommand("wait", "--office", "2").requireSuccess();
             fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,14 +25,12 @@ public final class ChildProcess {
     }
 
     /** Starts {@code command}, which appends to {@code logFile} and gets {@code orphanSignal} when this JVM ends. */
-    public static ChildProcess start(
-            List<String> command, Map<String, String> environment, Path logFile, String orphanSignal) {
+    public static ChildProcess start(List<String> command, Path logFile, String orphanSignal) {
         List<String> wrapped = new ArrayList<>(List.of("sh", "-c", WATCHDOG_SCRIPT, orphanSignal));
         wrapped.addAll(command);
         ProcessBuilder builder = new ProcessBuilder(wrapped)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-        builder.environment().putAll(environment);
         try {
             return new ChildProcess(builder.start());
         } catch (IOException e) {

@@ -106,6 +106,11 @@ public final class FileTrees {
         }
     }
 
+    /** Writes the dirty pages of every file system to disk. */
+    public static void syncFileSystems() {
+        CommandResult.run(List.of("sync")).requireSuccess();
+    }
+
     public static void appendLine(Path file, String line) {
         try {
             Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ public class NodeProcess implements AutoCloseable {
     public synchronized void start() {
         exitedUnexpectedly = hasExitedUnexpectedly();
         if (!isAlive()) {
-            process = ChildProcess.start(command, Map.of(), logFile, "KILL");
+            process = ChildProcess.start(command, logFile, "KILL");
         }
     }
 

@@ -165,8 +165,8 @@ public final class PostgresServer implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         getDatabase("postgres")
-                .execute("CREATE TABLESPACE " + Queries.quoteIdentifier(name) + " LOCATION '"
-                        + location.toAbsolutePath().toString().replace("'", "''") + "'");
+                .execute("CREATE TABLESPACE " + Queries.quoteIdentifier(name) + " LOCATION "
+                        + Queries.quoteLiteral(location.toAbsolutePath().toString()));
         return name;
     }
 
@@ -193,7 +193,7 @@ public final class PostgresServer implements AutoCloseable {
         stop();
         List<String> arguments = new ArrayList<>();
         settings.forEach((name, value) -> arguments.addAll(List.of("-c", name + "=" + value)));
-        ChildProcess process = ChildProcess.start(buildCommand("postgres", arguments), Map.of(), getLogFile(), "QUIT");
+        ChildProcess process = ChildProcess.start(buildCommand("postgres", arguments), getLogFile(), "QUIT");
         postmaster = process;
         Polling.waitUntil("PostgreSQL accepts connections on port " + port, TIMEOUT, () -> acceptsConnections(process));
     }

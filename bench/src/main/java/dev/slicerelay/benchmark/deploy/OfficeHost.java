@@ -9,7 +9,6 @@ import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Parallel;
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -142,7 +141,7 @@ public final class OfficeHost implements AutoCloseable {
     private void restoreDatabases(List<Integer> stoppedOffices) {
         stoppedOffices.forEach(
                 office -> FileTrees.copyTree(resolveFile(office, "backup"), resolveFile(office, "database")));
-        CommandResult.run(List.of("sync")).requireSuccess();
+        FileTrees.syncFileSystems();
     }
 
     /** Stops the offices, verifies them and measures the floor. Throws if an office differs from its slice. */
@@ -176,10 +175,7 @@ public final class OfficeHost implements AutoCloseable {
         SliceOracle.SliceComparison comparison = client == null
                 ? oracle.compareOffice(Integer.toString(office), getDatabase(office))
                 : client.compareChecksums(oracle, Integer.toString(office));
-        if (!comparison.differences().isEmpty()) {
-            throw new IllegalStateException(
-                    "office " + office + " differs from its slice:\n" + String.join("\n", comparison.differences()));
-        }
+        comparison.requireExact(Integer.toString(office));
         return comparison.expectedRowCount();
     }
 

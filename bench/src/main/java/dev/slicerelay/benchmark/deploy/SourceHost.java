@@ -9,7 +9,6 @@ import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.finvale.Tablespaces;
 import dev.slicerelay.finvale.Transaction;
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.PostgresServer;
@@ -115,7 +114,7 @@ public final class SourceHost implements AutoCloseable {
         Generator.generateDatabase(dataset, database, tablespaces);
         database.execute("ALTER SYSTEM RESET ALL");
         server.restart();
-        CommandResult.run(List.of("sync")).requireSuccess();
+        FileTrees.syncFileSystems();
     }
 
     /** Generates the rows and runs {@code init}. Returns the time of each step. */

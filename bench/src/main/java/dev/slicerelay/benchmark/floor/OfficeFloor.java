@@ -7,7 +7,7 @@ import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.finvale.Transaction;
-import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.FileTrees;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -115,7 +115,7 @@ public final class OfficeFloor {
 
     private static Interval timeDifferences(List<Difference> differences, FloorVariant variant) throws Exception {
         // Writeback of the preparation's dirty pages would delay the timed commits.
-        CommandResult.run(List.of("sync")).requireSuccess();
+        FileTrees.syncFileSystems();
         String pragmas = variant.getPragmas() + TIMED_PRAGMAS;
         List<Connection> connections =
                 Parallel.map(differences, THREAD_COUNT, difference -> openConnection(difference.file(), pragmas));

@@ -170,13 +170,11 @@ final class Trial {
                 .limit(options.getVerifiedOfficeCount() + 2L)
                 .toList();
         SliceOracle oracle = new SliceOracle(source, replication.getRules());
-        Parallel.forEach(offices, Parallel.CORE_COUNT, office -> {
-            List<String> differences = oracle.compareOffice(office.toString(), replication.getOfficeDatabase(office))
-                    .differences();
-            if (!differences.isEmpty()) {
-                throw new IllegalStateException("office " + office + " differs from its slice: " + differences);
-            }
-        });
+        Parallel.forEach(
+                offices,
+                Parallel.CORE_COUNT,
+                office -> oracle.compareOffice(office.toString(), replication.getOfficeDatabase(office))
+                        .requireExact(office.toString()));
         return offices.size();
     }
 

@@ -9,10 +9,9 @@ import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Parallel;
-import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TemporaryDirectory;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
@@ -75,7 +74,7 @@ record TrialRunner(Options options, Dataset dataset, Candidate candidate, int in
         }
         source.getDatabase().execute("CHECKPOINT");
         officeServer.getDatabase("postgres").execute("CHECKPOINT");
-        CommandResult.run(List.of("sync")).requireSuccess();
+        FileTrees.syncFileSystems();
         monitor.addRole(
                 "source", () -> SourceHost.streamServerPids(source.getServer().getPid()));
         monitor.addRole("officeServer", () -> SourceHost.streamServerPids(officeServer.getPid()));

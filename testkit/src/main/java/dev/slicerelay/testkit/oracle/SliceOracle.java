@@ -35,7 +35,14 @@ public final class SliceOracle {
      *
      * @param differences samples from each table, as {@code missing ROW} or {@code unexpected ROW}; empty if exact
      */
-    public record SliceComparison(long expectedRowCount, List<String> differences) {}
+    public record SliceComparison(long expectedRowCount, List<String> differences) {
+        public void requireExact(String officeId) {
+            if (!differences.isEmpty()) {
+                throw new IllegalStateException(
+                        "office " + officeId + " differs from its slice:\n" + String.join("\n", differences));
+            }
+        }
+    }
 
     /** Compares every replicated value. Tables and columns that the office added are ignored. */
     public SliceComparison compareOffice(String officeId, Database office) {
