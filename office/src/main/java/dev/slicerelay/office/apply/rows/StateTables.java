@@ -185,8 +185,9 @@ public final class StateTables {
 
     public OfficeDatabase.ExceptionPage readExceptionPage(Schema schema, long cursor, int limit) throws SQLException {
         long[] lastId = {cursor};
+        // SQLite reads a whole value to evaluate IS NULL in a result column, but only the record header for its length.
         List<ExceptionEntry> entries = session.queryList(
-                "SELECT id, table_index, row_key, state, reason, blocker, image IS NULL, present FROM _slicerelay_exception WHERE id > ? ORDER BY id LIMIT ?",
+                "SELECT id, table_index, row_key, state, reason, blocker, length(image) IS NULL, present FROM _slicerelay_exception WHERE id > ? ORDER BY id LIMIT ?",
                 result -> {
                     lastId[0] = result.getLong(1);
                     Table table = schema.getTable(result.getInt(2));
