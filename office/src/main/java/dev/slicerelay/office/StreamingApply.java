@@ -31,6 +31,7 @@ final class StreamingApply {
 
     private static final long APPLIED_ROWS_PER_MILLI = 100;
 
+    private final OfficeDatabase database;
     private final Spool spool;
     private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
 
@@ -39,7 +40,8 @@ final class StreamingApply {
     private @Nullable Position target;
     private boolean cancelled;
 
-    private StreamingApply(Spool spool) {
+    private StreamingApply(OfficeDatabase database, Spool spool) {
+        this.database = database;
         this.spool = spool;
         chunkCount = spool.getChunkCount();
     }
@@ -56,8 +58,8 @@ final class StreamingApply {
     /** Starts to apply {@code spool}, which must be {@linkplain Spool#isOnDisk on disk}. */
     static StreamingApply start(
             Executor executor, OfficeDatabase database, Schema schema, Message.Begin begin, Spool spool) {
-        StreamingApply apply = new StreamingApply(spool);
-        executor.execute(() -> apply.runTransaction(database, schema, begin));
+        StreamingApply apply = new StreamingApply(database, spool);
+        executor.execute(() -> apply.runTransaction(schema, begin));
         return apply;
     }
 
@@ -77,6 +79,7 @@ final class StreamingApply {
 
     /** Waits until the transaction has rolled back, unless it has already ended. */
     void cancelDelivery() {
+        database.cancelQueuing();
         synchronized (this) {
             cancelled = true;
             notifyAll();
@@ -84,7 +87,7 @@ final class StreamingApply {
         committed.join();
     }
 
-    private void runTransaction(OfficeDatabase database, Schema schema, Message.Begin begin) {
+    private void runTransaction(Schema schema, Message.Begin begin) {
         try {
             database.applyDelivery(schema, begin.from(), this::getTarget, ChunkIterator::new, begin.expectedRowCount());
             committed.complete(true);

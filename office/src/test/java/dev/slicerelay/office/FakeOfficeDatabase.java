@@ -9,6 +9,7 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,6 +22,9 @@ final class FakeOfficeDatabase implements OfficeDatabase {
 
     @Nullable
     RuntimeException failure;
+
+    /** A delivery waits for this, as for a permit. */
+    CompletableFuture<Boolean> admission = CompletableFuture.completedFuture(true);
 
     int transactionCount;
     int retryCount;
@@ -63,11 +67,17 @@ final class FakeOfficeDatabase implements OfficeDatabase {
             long expectedRowCount) {
         throwFailure();
         transactionCount++;
+        admission.join();
         List<Message.Chunk> uncommitted = new ArrayList<>();
         chunks.forEach(uncommitted::add);
         appliedChunks.addAll(uncommitted);
         schema = newSchema;
         position = to.get();
+    }
+
+    @Override
+    public void cancelQueuing() {
+        admission.complete(false);
     }
 
     @Override

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -300,6 +302,18 @@ class OfficeSessionTest {
     }
 
     /** Receives 6 of 10 chunks, the last of which starts the transaction. */
+    @Test
+    void disconnectionTakesAStreamingDeliveryOutOfTheMachinesQueue() {
+        database.admission = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.MINUTES);
+        startStreaming();
+
+        session.onDisconnected();
+
+        assertThat(database.admission).isCompletedWithValue(false);
+        assertThat(database.appliedChunks).isEmpty();
+        assertThat(session.hasResumableWork()).isTrue();
+    }
+
     private void startStreaming() {
         reconnectSession();
         receiveMessages(new Message.Begin(Position.NONE, 5, 0, 10));

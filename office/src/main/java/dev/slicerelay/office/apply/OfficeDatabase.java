@@ -54,6 +54,9 @@ public interface OfficeDatabase extends AutoCloseable {
         return false;
     }
 
+    /** Takes the delivery that another thread is applying out of that queue, so that it can roll back without delay. */
+    default void cancelQueuing() {}
+
     @Override
     void close();
 

@@ -10,10 +10,8 @@ public interface Backend extends AutoCloseable {
     /** Opens a connection in a read transaction, whose snapshot is fixed by its first query. */
     Dialect openReader() throws SQLException;
 
-    /** Implements {@code OfficeDatabase.isMachineContended}. */
-    default boolean isMachineContended() {
-        return false;
-    }
+    /** Returns the permit that the writer's transactions use. */
+    LoadPermit getPermit();
 
     @Override
     default void close() {}

@@ -54,6 +54,8 @@ public final class LoadPermit {
     /** The permit that the transaction holds, or -1. */
     private int permitIndex = -1;
 
+    private volatile boolean waitsCancelled;
+
     @FunctionalInterface
     private interface LockAttempt {
         boolean tryLock() throws IOException;
@@ -126,8 +128,14 @@ public final class LoadPermit {
         }
     }
 
+    /** Ends the transaction's present and future waits. Any thread may call this. */
+    public void cancelWaits() {
+        waitsCancelled = true;
+    }
+
     /** Ends the computation of a transaction. */
     public void releasePermit() {
+        waitsCancelled = false;
         writtenRowCount = 0;
         deletedRowCount = 0;
         permitIndex = -1;
@@ -154,7 +162,7 @@ public final class LoadPermit {
         }
     }
 
-    /** Returns false after {@link #stallTimeout}. */
+    /** Returns false after {@link #stallTimeout} or {@link #cancelWaits}. */
     private boolean awaitLock(LockAttempt attempt) throws IOException {
         if (attempt.tryLock()) {
             return true;
@@ -169,7 +177,7 @@ public final class LoadPermit {
             if (marker != lastMarker) {
                 lastMarker = marker;
                 deadlineNanos = System.nanoTime() + stallTimeout.toNanos();
-            } else if (System.nanoTime() - deadlineNanos >= 0) {
+            } else if (System.nanoTime() - deadlineNanos >= 0 || waitsCancelled) {
                 return false;
             }
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_POLL_INTERVAL_NANOS));

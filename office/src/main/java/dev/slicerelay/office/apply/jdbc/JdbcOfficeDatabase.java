@@ -120,7 +120,12 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
 
     @Override
     public boolean isMachineContended() {
-        return backend.isMachineContended();
+        return backend.getPermit().isContended();
+    }
+
+    @Override
+    public void cancelQueuing() {
+        backend.getPermit().cancelWaits();
     }
 
     @Override

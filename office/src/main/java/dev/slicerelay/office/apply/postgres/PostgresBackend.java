@@ -58,8 +58,8 @@ public final class PostgresBackend implements Backend {
     }
 
     @Override
-    public boolean isMachineContended() {
-        return permit.isContended();
+    public LoadPermit getPermit() {
+        return permit;
     }
 
     private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {

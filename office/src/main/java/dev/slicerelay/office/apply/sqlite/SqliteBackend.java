@@ -121,8 +121,8 @@ public final class SqliteBackend implements Backend {
     }
 
     @Override
-    public boolean isMachineContended() {
-        return permit.isContended();
+    public LoadPermit getPermit() {
+        return permit;
     }
 
     @Override

@@ -34,6 +34,22 @@ class LoadPermitTest {
     }
 
     @Test
+    void cancellationEndsTheWaitsOfOneTransaction(@TempDir Path directory) {
+        LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        LoadPermit waiter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
+        holder.admitWrites(LARGE_ROW_COUNT);
+
+        for (int transaction = 0; transaction < 2; transaction++) {
+            CompletableFuture<Void> admission = CompletableFuture.runAsync(() -> waiter.admitWrites(LARGE_ROW_COUNT));
+            assertThat(admission).failsWithin(Duration.ofMillis(300));
+            waiter.cancelWaits();
+            assertThat(admission).succeedsWithin(Duration.ofMinutes(1));
+            waiter.releasePermit();
+        }
+        holder.releasePermit();
+    }
+
+    @Test
     void largeDeleteSuspendsTheHolderUntilItEnds(@TempDir Path directory) {
         LoadPermit holder = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
         LoadPermit deleter = new LoadPermit(directory.resolve("lock"), 1, Duration.ofHours(1));
