@@ -32,6 +32,12 @@ public final class RelayServer implements AutoCloseable {
     /** A stalled office holds the high watermark plus one message. */
     private static final WriteBufferWaterMark WATERMARKS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
 
+    /**
+     * Bounds each connection's bytes in flight. Without it, the transfers of a reassignment overflow a queue in the network,
+     * and the other offices wait for retransmission timeouts (journal/fleet.md).
+     */
+    private static final int SEND_BUFFER_BYTES = 192 * 1024;
+
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
     private final ChannelGroup connections;
@@ -56,6 +62,7 @@ public final class RelayServer implements AutoCloseable {
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATERMARKS)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
