@@ -60,7 +60,9 @@ public sealed interface Message {
             UNAUTHORIZED,
             /** The office's position is from a history that the source no longer has. */
             FOREIGN_HISTORY,
-            PROTOCOL_ERROR
+            PROTOCOL_ERROR,
+            /** The rules or the schema changed. That interrupts every relay, so the office reconnects to the same one. */
+            DEFINITION_CHANGED
         }
     }
 

@@ -50,6 +50,9 @@ final class ConnectionLoop {
     private @Nullable Endpoint stickyRelay;
     private int failureCount;
     private int failbackCount;
+
+    /** The relay that ended the previous connection because the definition changed. */
+    private @Nullable Endpoint switchingRelay;
     private String loggedFailure = "";
 
     ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
@@ -94,20 +97,8 @@ final class ConnectionLoop {
                 avoidRelay(relay);
             }
         } catch (RejectedException e) {
-            if (e.getReason() == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
-                throw e;
-            }
-            if (e.getReason() == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT) {
-                // This is routine: a shutdown, or a change of the rules or the schema.
-                LOG.info("Relay {} ended the session, will reconnect: {}", relay, e.getMessage());
-            } else {
-                logFailure("Relay " + relay + " rejected the session (" + e.getReason() + "), will retry: "
-                        + e.getMessage());
-            }
-            if (isStable(startMillis)) {
-                failureCount = 0;
-            }
-            avoidRelay(relay);
+            handleRejection(relay, e);
+if (isStable(startMillis)) { failureCount = 0; }
         } catch (MalformedDataException e) {
             logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
             avoidRelay(relay);
@@ -120,7 +111,25 @@ final class ConnectionLoop {
         return false;
     }
 
-    private void receiveMessages(RelayConnection connection) throws IOException {
+    private void handleRejection(Endpoint relay, RejectedException rejection) {
+    Message.Rejection.Reason reason = rejection.getReason();
+    if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
+        throw rejection;
+    }
+    boolean isSwitching = reason == Message.Rejection.Reason.DEFINITION_CHANGED;
+    if (isSwitching || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
+        LOG.info("Relay {} ended the session, will reconnect: {}", relay, rejection.getMessage());
+    } else {
+        logFailure("Relay " + relay + " rejected the session (" + reason + "), will retry: " + rejection.getMessage());
+    }
+    if (isSwitching) {
+        switchingRelay = relay;
+    } else {
+        avoidRelay(relay);
+    }
+}
+
+private void receiveMessages(RelayConnection connection) throws IOException {
         Endpoint relay = connection.relay();
         long startMillis = getMonotonicMillis();
         int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
@@ -130,8 +139,9 @@ final class ConnectionLoop {
                 failbackMillis,
                 (probed, sticky, probe, attemptCount) ->
                         tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount));
-        while (isRunning()) {
-            receiveMessage(connection, policy);
+        policy.setAwaitingSwitch(relay.equals(switchingRelay));
+switchingRelay = null;
+while (isRunning()) { receiveMessage(connection, policy);
             long nowMillis = getMonotonicMillis();
             if (nowMillis - startMillis >= STABLE_FAILBACK_MILLIS && relay.equals(relays.getFirst())) {
                 failbackCount = 0;
@@ -165,6 +175,7 @@ final class ConnectionLoop {
         } else if (message instanceof Message.Heartbeat(boolean ready)) {
             policy.onHeartbeat(ready, getMonotonicMillis());
         } else if (message instanceof Message.Welcome) {
+policy.setAwaitingSwitch(false);
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
         }
     }

@@ -57,6 +57,7 @@ final class FailoverPolicy {
     private long unreadyUntilMillis = Long.MIN_VALUE;
     private long deliveringUntilMillis = Long.MIN_VALUE;
     private long cooldownUntilMillis = Long.MIN_VALUE;
+private boolean awaitingSwitch;
 
     /** Why the office looks for another relay. */
     enum Cause {
@@ -102,7 +103,19 @@ final class FailoverPolicy {
         unreadyUntilMillis = ready ? Long.MIN_VALUE : nowMillis + SILENCE_THRESHOLD_MILLIS;
     }
 
-    void onChunk(long nowMillis) {
+    /**
+     * Sets whether the relay is switching to another definition. All relays do so at once, and a move to the first one that
+     * finishes would overload it. The relay limits the wait.
+     */
+    void setAwaitingSwitch(boolean isAwaiting) {
+        if (awaitingSwitch && !isAwaiting) {
+    // The heartbeats sent during the switch are obsolete.
+    unreadyUntilMillis = Long.MIN_VALUE;
+}
+awaitingSwitch = isAwaiting;
+    }
+
+void onChunk(long nowMillis) {
         deliveringUntilMillis = nowMillis + DELIVERING_TIMEOUT_MILLIS;
     }
 
@@ -152,13 +165,8 @@ final class FailoverPolicy {
     }
 
     private Message.Probe createProbe(long nowMillis) {
-        return new Message.Probe(
-                switch (cause) {
-                    case NONE, SILENT -> 0;
-                    case NOT_READY ->
-                        nowMillis - unreadySinceMillis < DELIVERING_UNREADY_GRACE_MILLIS
-                                ? FAILOVER_MIN_READY_MILLIS
-                                : 0;
+int failoverMillis = nowMillis - unreadySinceMillis < DELIVERING_UNREADY_GRACE_MILLIS ? FAILOVER_MIN_READY_MILLIS : 0;
+return new Message.Probe( switch (cause) { case NONE, SILENT -> 0; case NOT_READY -> awaitingSwitch ? FAILBACK_MIN_READY_MILLIS : failoverMillis;
                     case NOT_PREFERRED -> FAILBACK_MIN_READY_MILLIS;
                 });
     }

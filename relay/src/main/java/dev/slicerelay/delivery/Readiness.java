@@ -15,6 +15,7 @@ final class Readiness {
     private volatile @Nullable Generation generation;
     private volatile @Nullable Confirmation confirmation;
     private volatile long readySinceNanos;
+private volatile boolean switchingDefinition;
 
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
     record Confirmation(Generation generation, long asOfNanos, History history) {}
@@ -27,7 +28,8 @@ final class Readiness {
         generation = next;
     }
 
-    void clearGeneration() {
+    void clearGeneration(boolean isDefinitionChange) {
+switchingDefinition = isDefinitionChange;
         generation = null;
         confirmation = null;
     }
@@ -42,7 +44,12 @@ final class Readiness {
         }
     }
 
-    boolean isReady() {
+    /** Returns true from a change of the definition until the first confirmation of the next generation. */
+boolean isSwitchingDefinition() {
+return switchingDefinition && confirmation == null;
+}
+
+boolean isReady() {
         return hasBeenReady(Duration.ZERO);
     }
 

@@ -32,7 +32,8 @@ final class Session implements Link.Listener {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Message.Heartbeat.INTERVAL_MILLIS);
     private static final long ADMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long ADMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
+    private static final long SWITCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
     private static final long RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_PENDING_EXCEPTION_PAGES = 4;
 
@@ -46,6 +47,9 @@ final class Session implements Link.Listener {
     private final Message.Hello hello;
     private final SessionExecutor executor;
     private final long connectedNanos;
+
+    /** Whether the connection was made while the relay switched to another definition. */
+    private final boolean awaitsSwitch;
 
     private SessionState state = new Admitting(Work.createNone());
     private OfficeReport report;
@@ -77,6 +81,7 @@ final class Session implements Link.Listener {
         report = hello.report();
         connectedNanos = nanoClock.getAsLong();
         lastMessageNanos = connectedNanos;
+awaitsSwitch = readiness.isSwitchingDefinition();
         status = computeStatus();
     }
 
@@ -97,9 +102,7 @@ final class Session implements Link.Listener {
     }
 
     /** Ends the session and releases its work. Any thread may call it. */
-    void terminate(String reason) {
-        link.execute(() -> {
-            rejectOffice(Rejection.Reason.UNAVAILABLE, reason);
+    void terminate(Rejection.Reason reason, String detail) { link.execute(() -> { rejectOffice(reason, detail);
             discardWork();
         });
     }
@@ -171,9 +174,10 @@ final class Session implements Link.Listener {
 
     private void admitOffice() {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
-        if (confirmation == null || nanoClock.getAsLong() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
+        long timeoutNanos = awaitsSwitch ? SWITCH_TIMEOUT_NANOS : ADMISSION_TIMEOUT_NANOS;
+if ((confirmation == null && !awaitsSwitch) || nanoClock.getAsLong() - connectedNanos > timeoutNanos) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
-        } else if (confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
+        } else if (confirmation == null || confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
             executor.scheduleTask(this::admitOffice, ADMISSION_RETRY_NANOS);
         }
     }

@@ -12,6 +12,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.Message.Rejection.Reason;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,8 +81,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void beginRebuild(Definition definition) {
-        hub.detachLedger("the relay is rebuilding its store from the source");
-        close();
+        Mirror previous = mirror;
+hub.detachLedger(
+previous != null && previous.getDefinition().id() != definition.id() ? Reason.DEFINITION_CHANGED : Reason.UNAVAILABLE,
+"the relay is rebuilding its store from the source");
+closeStore();
         loadedRowCount.reset();
         blockedReason = "";
         mirror = Mirror.create(storeDirectory, definition);
@@ -129,7 +133,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private void switchSchema(Schema schema) {
         Contents current = requireNonNull(contents);
         if (!schema.equals(current.ledger().getSchema())) {
-            hub.detachLedger("the schema has changed");
+            hub.detachLedger(Reason.DEFINITION_CHANGED, "the schema has changed");
             Ledger ledger = current.ledger().createSuccessor(schema);
             contents = new Contents(current.mirror(), ledger, current.readLock());
             hub.attachLedger(ledger, current.mirror().getRowCount());
@@ -202,7 +206,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Ends all sessions and frees the store. The replica can be opened or rebuilt again. */
     @Override
     public void close() {
-        hub.detachLedger("the relay has closed its store");
+        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store");
+closeStore();
+}
+
+private void closeStore() {
         contents = null;
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);

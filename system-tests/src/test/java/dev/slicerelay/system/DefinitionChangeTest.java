@@ -70,7 +70,19 @@ final class DefinitionChangeTest {
     }
 
     @Test
-    void waitIncludesMigrationWithoutRowChange() {
+void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
+    fixture.startCluster(RULES, 2);
+    List<Integer> logLengths = fixture.getOffices().stream().map(office -> office.readLog().length()).toList();
+    fixture.applyChanges("ALTER TABLE price ADD note text", "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region");
+    for (int index = 0; index < logLengths.size(); index++) {
+        String log = fixture.getOffices().get(index).readLog().substring(logLengths.get(index));
+        assertThat(Pattern.compile("(?s)Relay (\\S+) ended the session.*?(?:connected to|Moving from) relay (\\S+)").matcher(log).results())
+                .hasSizeGreaterThanOrEqualTo(2)
+                .allSatisfy(match -> assertThat(match.group(2)).isEqualTo(match.group(1)));
+    }
+}
+
+@Test void waitIncludesMigrationWithoutRowChange() {
         fixture.startCluster(RULES, 1);
 
         source.execute("ALTER TABLE account RENAME closed_on TO ended_on; ALTER TABLE counter RENAME TO a_counter");
