@@ -1,6 +1,7 @@
 package dev.slicerelay.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replicated column.
@@ -9,9 +10,26 @@ import java.util.List;
  * @param scale the declared scale of a {@link ValueKind#DECIMAL} column, otherwise 0
  * @param sqlType a built-in PostgreSQL type that holds every value exactly: the base type of a domain, and text for
  *     enums, composites and extension types
+ * @param initialValue in PostgreSQL's text form, the value that existing rows get when a relay or an office adds the column
  */
-public record Column(int id, String name, ValueKind kind, int scale, String sqlType, boolean notNull) {
-    /** Returns {@code columns} without the properties that do not affect images: their names and nullability. */
+public record Column(
+        int id,
+        String name,
+        ValueKind kind,
+        int scale,
+        String sqlType,
+        boolean notNull,
+        @Nullable String initialValue) {
+    /** Creates a column whose initial value is NULL. */
+    public Column(int id, String name, ValueKind kind, int scale, String sqlType, boolean notNull) {
+        this(id, name, kind, scale, sqlType, notNull, null);
+    }
+
+    public Column withInitialValue(@Nullable String value) {
+        return new Column(id, name, kind, scale, sqlType, notNull, value);
+    }
+
+    /** Returns {@code columns} with only the properties that affect images: their ids and types. */
     public static List<Column> getLayout(List<Column> columns) {
         return columns.stream()
                 .map(column -> new Column(column.id, "", column.kind, column.scale, column.sqlType, false))

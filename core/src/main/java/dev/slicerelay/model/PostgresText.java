@@ -70,6 +70,20 @@ public final class PostgresText {
         }
     }
 
+    /** Returns the row of each column's {@link Column#initialValue}. */
+    public static Row parseInitialValues(List<Column> columns) {
+        RowWriter writer = new RowWriter(columns.size());
+        for (Column column : columns) {
+            if (column.initialValue() == null) {
+                writer.addNull();
+            } else {
+                byte[] text = column.initialValue().getBytes(UTF_8);
+                parseValue(column, text, 0, text.length, writer);
+            }
+        }
+        return new RowReader(columns).wrap(writer.finishRow());
+    }
+
     /** Returns the length of a value without its trailing spaces. */
     public static int getUnpaddedLength(byte[] text, int offset, int length) {
         int unpaddedLength = length;

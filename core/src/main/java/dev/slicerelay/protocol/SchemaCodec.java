@@ -13,6 +13,9 @@ import java.util.List;
 
 /** The binary form of a {@link Schema}, on the wire and in an office database. */
 public final class SchemaCodec {
+    private static final int NOT_NULL_FLAG = 1;
+    private static final int INITIAL_VALUE_FLAG = 2;
+
     private SchemaCodec() {}
 
     public static long hashSchema(Schema schema) {
@@ -60,7 +63,11 @@ public final class SchemaCodec {
             output.writeVarint(column.kind().ordinal());
             output.writeSigned(column.scale());
             output.writeString(column.sqlType());
-            output.writeBoolean(column.notNull());
+            output.writeVarint(
+                    (column.notNull() ? NOT_NULL_FLAG : 0) | (column.initialValue() == null ? 0 : INITIAL_VALUE_FLAG));
+            if (column.initialValue() != null) {
+                output.writeString(column.initialValue());
+            }
         });
         output.writeVarint(table.id());
         output.writeString(table.namespace());
@@ -70,14 +77,25 @@ public final class SchemaCodec {
         output.writeList(table.indexes(), index -> writeIndexes(output, index));
     }
 
+    private static Column readColumn(ByteReader input) {
+        int id = input.readInt(Integer.MAX_VALUE);
+        String name = input.readString();
+        ValueKind kind = input.readEnum(ValueKind.values());
+        int scale = (int) input.readSigned();
+        String sqlType = input.readString();
+        int flags = input.readInt(NOT_NULL_FLAG | INITIAL_VALUE_FLAG);
+        return new Column(
+                id,
+                name,
+                kind,
+                scale,
+                sqlType,
+                (flags & NOT_NULL_FLAG) != 0,
+                (flags & INITIAL_VALUE_FLAG) == 0 ? null : input.readString());
+    }
+
     private static Table readTable(ByteReader input) {
-        List<Column> columns = input.readList(() -> new Column(
-                input.readInt(Integer.MAX_VALUE),
-                input.readString(),
-                input.readEnum(ValueKind.values()),
-                (int) input.readSigned(),
-                input.readString(),
-                input.readBoolean()));
+        List<Column> columns = input.readList(() -> readColumn(input));
         return new Table(
                 input.readVarint(),
                 input.readString(),

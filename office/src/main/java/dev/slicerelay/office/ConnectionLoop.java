@@ -53,6 +53,7 @@ final class ConnectionLoop {
 
     /** The relay that ended the previous connection because the definition changed. */
     private @Nullable Endpoint switchingRelay;
+
     private String loggedFailure = "";
 
     ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
@@ -98,7 +99,9 @@ final class ConnectionLoop {
             }
         } catch (RejectedException e) {
             handleRejection(relay, e);
-if (isStable(startMillis)) { failureCount = 0; }
+            if (isStable(startMillis)) {
+                failureCount = 0;
+            }
         } catch (MalformedDataException e) {
             logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
             avoidRelay(relay);
@@ -112,24 +115,25 @@ if (isStable(startMillis)) { failureCount = 0; }
     }
 
     private void handleRejection(Endpoint relay, RejectedException rejection) {
-    Message.Rejection.Reason reason = rejection.getReason();
-    if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
-        throw rejection;
+        Message.Rejection.Reason reason = rejection.getReason();
+        if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
+            throw rejection;
+        }
+        boolean isSwitching = reason == Message.Rejection.Reason.DEFINITION_CHANGED;
+        if (isSwitching || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
+            LOG.info("Relay {} ended the session, will reconnect: {}", relay, rejection.getMessage());
+        } else {
+            logFailure(
+                    "Relay " + relay + " rejected the session (" + reason + "), will retry: " + rejection.getMessage());
+        }
+        if (isSwitching) {
+            switchingRelay = relay;
+        } else {
+            avoidRelay(relay);
+        }
     }
-    boolean isSwitching = reason == Message.Rejection.Reason.DEFINITION_CHANGED;
-    if (isSwitching || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
-        LOG.info("Relay {} ended the session, will reconnect: {}", relay, rejection.getMessage());
-    } else {
-        logFailure("Relay " + relay + " rejected the session (" + reason + "), will retry: " + rejection.getMessage());
-    }
-    if (isSwitching) {
-        switchingRelay = relay;
-    } else {
-        avoidRelay(relay);
-    }
-}
 
-private void receiveMessages(RelayConnection connection) throws IOException {
+    private void receiveMessages(RelayConnection connection) throws IOException {
         Endpoint relay = connection.relay();
         long startMillis = getMonotonicMillis();
         int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
@@ -140,8 +144,9 @@ private void receiveMessages(RelayConnection connection) throws IOException {
                 (probed, sticky, probe, attemptCount) ->
                         tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount));
         policy.setAwaitingSwitch(relay.equals(switchingRelay));
-switchingRelay = null;
-while (isRunning()) { receiveMessage(connection, policy);
+        switchingRelay = null;
+        while (isRunning()) {
+            receiveMessage(connection, policy);
             long nowMillis = getMonotonicMillis();
             if (nowMillis - startMillis >= STABLE_FAILBACK_MILLIS && relay.equals(relays.getFirst())) {
                 failbackCount = 0;
@@ -175,7 +180,7 @@ while (isRunning()) { receiveMessage(connection, policy);
         } else if (message instanceof Message.Heartbeat(boolean ready)) {
             policy.onHeartbeat(ready, getMonotonicMillis());
         } else if (message instanceof Message.Welcome) {
-policy.setAwaitingSwitch(false);
+            policy.setAwaitingSwitch(false);
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
         }
     }

@@ -57,7 +57,7 @@ final class FailoverPolicy {
     private long unreadyUntilMillis = Long.MIN_VALUE;
     private long deliveringUntilMillis = Long.MIN_VALUE;
     private long cooldownUntilMillis = Long.MIN_VALUE;
-private boolean awaitingSwitch;
+    private boolean awaitingSwitch;
 
     /** Why the office looks for another relay. */
     enum Cause {
@@ -109,13 +109,13 @@ private boolean awaitingSwitch;
      */
     void setAwaitingSwitch(boolean isAwaiting) {
         if (awaitingSwitch && !isAwaiting) {
-    // The heartbeats sent during the switch are obsolete.
-    unreadyUntilMillis = Long.MIN_VALUE;
-}
-awaitingSwitch = isAwaiting;
+            // The heartbeats sent during the switch are obsolete.
+            unreadyUntilMillis = Long.MIN_VALUE;
+        }
+        awaitingSwitch = isAwaiting;
     }
 
-void onChunk(long nowMillis) {
+    void onChunk(long nowMillis) {
         deliveringUntilMillis = nowMillis + DELIVERING_TIMEOUT_MILLIS;
     }
 
@@ -165,8 +165,12 @@ void onChunk(long nowMillis) {
     }
 
     private Message.Probe createProbe(long nowMillis) {
-int failoverMillis = nowMillis - unreadySinceMillis < DELIVERING_UNREADY_GRACE_MILLIS ? FAILOVER_MIN_READY_MILLIS : 0;
-return new Message.Probe( switch (cause) { case NONE, SILENT -> 0; case NOT_READY -> awaitingSwitch ? FAILBACK_MIN_READY_MILLIS : failoverMillis;
+        int failoverMillis =
+                nowMillis - unreadySinceMillis < DELIVERING_UNREADY_GRACE_MILLIS ? FAILOVER_MIN_READY_MILLIS : 0;
+        return new Message.Probe(
+                switch (cause) {
+                    case NONE, SILENT -> 0;
+                    case NOT_READY -> awaitingSwitch ? FAILBACK_MIN_READY_MILLIS : failoverMillis;
                     case NOT_PREFERRED -> FAILBACK_MIN_READY_MILLIS;
                 });
     }

@@ -259,8 +259,13 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     @Override
-    public long getLayoutHorizon(int table) {
-        return tables.get(table).layoutHorizon.get();
+    public LayoutHorizons getLayoutHorizons(int table) {
+        return tables.get(table).layoutHistory.getHorizons();
+    }
+
+    @Override
+    public byte[] readKey(int table, int row) {
+        return getCommittedTable(table).index.readKey(row);
     }
 
     @Override

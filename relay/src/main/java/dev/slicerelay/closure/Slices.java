@@ -22,6 +22,14 @@ public interface Slices {
         void accept(int row, long address);
     }
 
+    /**
+     * The first horizons of two batches that changed a table's columns, or 0.
+     *
+     * @param conversion the change sets of earlier batches have addresses of images in another layout
+     * @param comparison the row versions do not reveal how an office at an earlier position differs after its migration
+     */
+    record LayoutHorizons(long conversion, long comparison) {}
+
     Definition getDefinition();
 
     RowImages getImages();
@@ -37,17 +45,17 @@ public interface Slices {
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();
 
-    /**
-     * Returns the first horizon of the batch that last changed the table's layout, or 0. The horizons of row versions do not
-     * reveal how the table's values differ from those before it. Only the writer thread may call this.
-     */
-    long getLayoutHorizon(int table);
+    /** Only the writer thread may call this. */
+    LayoutHorizons getLayoutHorizons(int table);
 
     /** Returns the exclusive upper bound of the table's row ids. */
     int getRowLimit(int table);
 
     /** Returns the id of {@code key}, whose row may be absent, or {@link #NOT_FOUND}. */
     int findRow(int table, byte[] key);
+
+    /** Returns the key of a row id, whose row may be absent. */
+    byte[] readKey(int table, int row);
 
     long getAddress(int table, int row);
 

@@ -3,7 +3,6 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.store.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -13,7 +12,6 @@ import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.Scalar;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,8 +39,7 @@ final class TableGraph {
     /** The masks that depend on row values. */
     final List<RuleMask> masks = new ArrayList<>();
 
-    /** See {@link Slices#getLayoutHorizon}. */
-    final Scalar layoutHorizon;
+    final LayoutHistory layoutHistory;
 
     Table table;
 
@@ -66,7 +63,7 @@ final class TableGraph {
         this.table = table;
         this.storage = storage;
         index = storage.createIndex(image -> RowWriter.extractKey(this.table, image));
-        layoutHorizon = storage.getMemory().createScalar();
+        layoutHistory = new LayoutHistory(storage.getMemory());
         reader = new RowReader(table.columns());
         oldReader = new RowReader(table.columns());
         blockHorizons = storage.getMemory().createArray();
@@ -88,27 +85,13 @@ final class TableGraph {
         sliceLayer = new Layer(this, storage);
     }
 
-    /** Switches to {@code next}. If its layout differs, the images are converted, with NULL in added and retyped columns. */
+    /** Switches to {@code next}. If its layout differs, the images are converted as {@link LayoutHistory} describes. */
     void bindTable(Table next) {
+        layoutHistory.recordChange(table, next, storage.getPosition().horizon() + 1);
         if (!next.hasSameLayout(table)) {
-            int[] sourceColumns = Column.getLayout(next.columns()).stream()
-                    .mapToInt(Column.getLayout(table.columns())::indexOf)
-                    .toArray();
-            RowWriter writer = new RowWriter(sourceColumns.length);
-            index.convertImages(image -> {
-                reader.wrap(image);
-                for (int column : sourceColumns) {
-                    if (column < 0) {
-                        writer.addNull();
-                    } else {
-                        writer.addValue(reader, column);
-                    }
-                }
-                return writer.finishRow();
-            });
+            index.convertImages(LayoutHistory.createConverter(table, next));
             reader = new RowReader(next.columns());
             oldReader = new RowReader(next.columns());
-            layoutHorizon.set(storage.getPosition().horizon() + 1);
         }
         table = next;
     }

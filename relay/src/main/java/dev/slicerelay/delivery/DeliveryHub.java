@@ -44,9 +44,9 @@ public final class DeliveryHub implements SessionAcceptor {
      * Ends all sessions. After {@code DEFINITION_CHANGED}, new ones wait for the next ledger. Called by the capture thread, or
      * after it has stopped.
      */
-public void detachLedger(Message.Rejection.Reason reason, String detail) {
-readiness.clearGeneration(reason == Message.Rejection.Reason.DEFINITION_CHANGED);
-sessions.values().forEach(session -> session.terminate(reason, detail));
+    public void detachLedger(Message.Rejection.Reason reason, String detail) {
+        readiness.clearGeneration(reason == Message.Rejection.Reason.DEFINITION_CHANGED);
+        sessions.values().forEach(session -> session.terminate(reason, detail));
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */

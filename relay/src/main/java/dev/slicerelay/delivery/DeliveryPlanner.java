@@ -41,9 +41,9 @@ final class DeliveryPlanner {
         return createReconciliation(from, new BitSet());
     }
 
-    /** Compares {@code tableSets} and the tables whose layout changed after {@code from}, or all tables if that is none. */
+    /** Compares {@code tableSets} and the tables that the ledger cannot catch up from {@code from}, or all tables if that is none. */
     Work createPartialReconciliation(Position from, BitSet... tableSets) {
-        BitSet tables = generation.ledger().findAlteredTables(from.horizon());
+        BitSet tables = generation.ledger().findTablesToCompare(from.horizon());
         Arrays.stream(tableSets).forEach(tables::or);
         return createReconciliation(from, tables);
     }

@@ -15,7 +15,7 @@ final class Readiness {
     private volatile @Nullable Generation generation;
     private volatile @Nullable Confirmation confirmation;
     private volatile long readySinceNanos;
-private volatile boolean switchingDefinition;
+    private volatile boolean switchingDefinition;
 
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
     record Confirmation(Generation generation, long asOfNanos, History history) {}
@@ -29,7 +29,7 @@ private volatile boolean switchingDefinition;
     }
 
     void clearGeneration(boolean isDefinitionChange) {
-switchingDefinition = isDefinitionChange;
+        switchingDefinition = isDefinitionChange;
         generation = null;
         confirmation = null;
     }
@@ -45,11 +45,11 @@ switchingDefinition = isDefinitionChange;
     }
 
     /** Returns true from a change of the definition until the first confirmation of the next generation. */
-boolean isSwitchingDefinition() {
-return switchingDefinition && confirmation == null;
-}
+    boolean isSwitchingDefinition() {
+        return switchingDefinition && confirmation == null;
+    }
 
-boolean isReady() {
+    boolean isReady() {
         return hasBeenReady(Duration.ZERO);
     }
 

@@ -78,9 +78,7 @@ final class Reconciliation implements AutoCloseable {
     Plan processAnswer(byte[] answer) {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
-            if (isPartial()
-                    && !generation.ledger().writeRecentChanges(view, from.horizon(), comparedTables, builder)
-                    && !generation.ledger().writeCatchUp(view, from.horizon(), comparedTables, false, builder)) {
+            if (isPartial() && !generation.ledger().writeChanges(view, from.horizon(), comparedTables, builder)) {
                 close();
                 view = null;
                 builder = generation.ledger().createPlanBuilder();

@@ -33,7 +33,7 @@ final class Session implements Link.Listener {
     private static final long ADMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long ADMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long SWITCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
-private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
+    private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
     private static final long RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_PENDING_EXCEPTION_PAGES = 4;
 
@@ -81,7 +81,7 @@ private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
         report = hello.report();
         connectedNanos = nanoClock.getAsLong();
         lastMessageNanos = connectedNanos;
-awaitsSwitch = readiness.isSwitchingDefinition();
+        awaitsSwitch = readiness.isSwitchingDefinition();
         status = computeStatus();
     }
 
@@ -102,7 +102,9 @@ awaitsSwitch = readiness.isSwitchingDefinition();
     }
 
     /** Ends the session and releases its work. Any thread may call it. */
-    void terminate(Rejection.Reason reason, String detail) { link.execute(() -> { rejectOffice(reason, detail);
+    void terminate(Rejection.Reason reason, String detail) {
+        link.execute(() -> {
+            rejectOffice(reason, detail);
             discardWork();
         });
     }
@@ -175,9 +177,11 @@ awaitsSwitch = readiness.isSwitchingDefinition();
     private void admitOffice() {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         long timeoutNanos = awaitsSwitch ? SWITCH_TIMEOUT_NANOS : ADMISSION_TIMEOUT_NANOS;
-if ((confirmation == null && !awaitsSwitch) || nanoClock.getAsLong() - connectedNanos > timeoutNanos) {
+        if ((confirmation == null && !awaitsSwitch) || nanoClock.getAsLong() - connectedNanos > timeoutNanos) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
-        } else if (confirmation == null || confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
+        } else if (confirmation == null
+                || confirmation.asOfNanos() - connectedNanos <= 0
+                || !tryAdmitOffice(confirmation)) {
             executor.scheduleTask(this::admitOffice, ADMISSION_RETRY_NANOS);
         }
     }

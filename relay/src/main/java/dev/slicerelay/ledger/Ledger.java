@@ -1,12 +1,13 @@
 package dev.slicerelay.ledger;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * recent position from the {@link BatchWindow}, for an older one from the {@link MembershipLog}, and for any other through a
  * {@link Comparison}.
  *
- * <p>A ledger has one schema. Its {@link #createSuccessor successor} continues with the same batches and log, except that
- * an office from before a change of a table's layout needs a comparison of that table.
+ * <p>A ledger has one schema. Its {@link #createSuccessor successor} continues with the same batches and log. An office
+ * that missed certain changes of a table's columns needs a comparison of that table; see {@link Slices.LayoutHorizons}.
  *
  * <p>The capture thread calls {@link #appendBatch}, {@link #releaseHorizons} and {@link #flushLog}. It holds the store's
  * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
@@ -47,8 +48,8 @@ public final class Ledger {
     private final MembershipLog log;
     private final Schema schema;
 
-    /** The result of {@link Slices#getLayoutHorizon} for each table. */
-    private final long[] layoutHorizons;
+    private final List<Slices.LayoutHorizons> layoutHorizons;
+    private final long lastConversionHorizon;
 
     private volatile boolean hasSuccessor;
 
@@ -80,6 +81,7 @@ public final class Ledger {
                 options.windowRetention());
         log = new MembershipLog(directory, storeId, position, options);
         layoutHorizons = readLayoutHorizons();
+        lastConversionHorizon = findLastConversionHorizon();
     }
 
     private Ledger(Ledger predecessor, Schema schema) {
@@ -92,12 +94,20 @@ public final class Ledger {
         log = predecessor.log;
         recorded = predecessor.recorded;
         layoutHorizons = readLayoutHorizons();
+        lastConversionHorizon = findLastConversionHorizon();
     }
 
-    private long[] readLayoutHorizons() {
+    private long findLastConversionHorizon() {
+        return layoutHorizons.stream()
+                .mapToLong(Slices.LayoutHorizons::conversion)
+                .max()
+                .orElse(0);
+    }
+
+    private List<Slices.LayoutHorizons> readLayoutHorizons() {
         return IntStream.range(0, schema.tables().size())
-                .mapToLong(slices::getLayoutHorizon)
-                .toArray();
+                .mapToObj(slices::getLayoutHorizons)
+                .toList();
     }
 
     /**
@@ -154,19 +164,17 @@ public final class Ledger {
         return schema;
     }
 
-    /** Returns the tables whose layout has changed after {@code horizon}. */
-    public BitSet findAlteredTables(long horizon) {
+    /** Returns the tables in which only a comparison finds the difference for an office at {@code horizon}. */
+    public BitSet findTablesToCompare(long horizon) {
         BitSet tables = new BitSet();
-        for (int table = 0; table < layoutHorizons.length; table++) {
-            if (horizon < layoutHorizons[table]) {
-                tables.set(table);
-            }
+        for (int table = 0; table < layoutHorizons.size(); table++) {
+            tables.set(table, horizon < layoutHorizons.get(table).comparison());
         }
         return tables;
     }
 
     private BatchWindow.@Nullable Pin pinHorizon(long horizon) {
-        return findAlteredTables(horizon).isEmpty() ? window.pinHorizon(horizon) : null;
+        return horizon < lastConversionHorizon ? null : window.pinHorizon(horizon);
     }
 
     public RowImages getImages() {
@@ -272,20 +280,21 @@ public final class Ledger {
      * @param resendRegained whether to include unchanged rows that left the slice and came back
      */
     public @Nullable Plan planCatchUp(String officeId, long fromHorizon, boolean resendRegained) {
-        if (!findAlteredTables(fromHorizon).isEmpty()) {
+        if (!findTablesToCompare(fromHorizon).isEmpty()) {
             return null;
         }
         try (SliceView view = openView(officeId);
                 PlanBuilder builder = createPlanBuilder()) {
-            return writeCatchUp(view, fromHorizon, new BitSet(), resendRegained, builder)
-                    ? builder.buildPlan(view)
-                    : null;
+            boolean isWritten = resendRegained
+                    ? writeCatchUp(view, fromHorizon, new BitSet(), true, builder)
+                    : writeChanges(view, fromHorizon, new BitSet(), builder);
+            return isWritten ? builder.buildPlan(view) : null;
         }
     }
 
     /**
      * Writes the difference of all but {@code skippedTables}, or returns false if the log cannot give it; the content of
-     * {@code sink} is then meaningless. It lacks some updates of the {@link #findAlteredTables altered tables}.
+     * {@code sink} is then meaningless. It lacks some updates of the {@link #findTablesToCompare tables to compare}.
      */
     public boolean writeCatchUp(
             SliceView view, long fromHorizon, BitSet skippedTables, boolean resendRegained, DifferenceSink sink) {
@@ -293,38 +302,19 @@ public final class Ledger {
         return new CatchUp(view, fromHorizon, skippedTables, sink).writeDifference(log, resendRegained);
     }
 
-    /**
-     * As {@link #writeCatchUp}, from the batches in memory and so without a scan. {@code skippedTables} must include the
-     * altered tables. Writes nothing if it returns false.
-     */
-    public boolean writeRecentChanges(SliceView view, long fromHorizon, BitSet skippedTables, DifferenceSink sink) {
+    /** As {@link #writeCatchUp}, but from the batches in memory, and so without a scan, if they reach back far enough. */
+    public boolean writeChanges(SliceView view, long fromHorizon, BitSet skippedTables, PlanBuilder builder) {
         BatchWindow.Pin pin = window.pinHorizon(fromHorizon);
-        if (pin == null) {
-            return false;
-        }
-        try (RecentChanges changes =
-                new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
-            if (!changes.isMergeable()) {
-                return false;
+        if (pin != null) {
+            try (RecentChanges changes =
+                    new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
+                if (changes.isMergeable()) {
+                    new RecentCatchUp(view, layoutHorizons, skippedTables, builder).writeDifference(changes);
+                    return true;
+                }
             }
-            // The sink gets no old address, because a plan for the view does not keep those readable.
-            changes.writeDifference((table, row, oldAddress, newAddress) -> {
-                if (skippedTables.get(table) || oldAddress == newAddress) {
-                    return;
-                }
-                if (oldAddress == RowImages.ABSENT) {
-                    sink.insertRow(table, row, newAddress);
-                } else if (newAddress == RowImages.ABSENT) {
-                    sink.deleteKey(
-                            table,
-                            RowWriter.extractKey(
-                                    schema.getTable(table), getImages().readImage(oldAddress)));
-                } else {
-                    sink.updateRow(table, row, RowImages.ABSENT, newAddress);
-                }
-            });
-            return true;
         }
+        return writeCatchUp(view, fromHorizon, skippedTables, false, builder);
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -32,6 +32,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private final Int2ObjectOpenHashMap<OpenGroup> openGroups = new Int2ObjectOpenHashMap<>();
 
     private @Nullable OpenGroup lastGroup;
+    private @Nullable Runnable imageRelease;
     private boolean built;
 
     PlanBuilder(Path spillDirectory, LedgerOptions options, Schema schema, RowImages images) {
@@ -76,6 +77,14 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
     }
 
+    /** Keeps the images readable from the first pin that it is given, and returns the action that releases them. */
+    Runnable retainImages(BatchWindow.Pin pin) {
+        if (imageRelease == null) {
+            imageRelease = pin.retainImages();
+        }
+        return imageRelease;
+    }
+
     /** Returns the plan that leads to {@code view}, and transfers this builder's resources to it. */
     public Plan buildPlan(SliceView view) {
         return buildPlan(view.getPosition(), view.getSlot(), view.getPin());
@@ -92,12 +101,16 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
         groups.sort(Comparator.comparingInt(PlanBuilder::getDeliveryOrder));
         built = true;
-        return new Plan(target, slot, groups, storage, pin.retainImages());
+        return new Plan(target, slot, groups, storage, retainImages(pin));
     }
 
     @Override
     public void close() {
         if (!built) {
+            if (imageRelease != null) {
+                imageRelease.run();
+                imageRelease = null;
+            }
             storage.close();
         }
     }

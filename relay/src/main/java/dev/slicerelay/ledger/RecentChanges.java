@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** The batches after an office's cursor, pinned until closed. */
 public final class RecentChanges implements AutoCloseable {
@@ -89,11 +90,17 @@ public final class RecentChanges implements AutoCloseable {
      * map. The largest is streamed, so a reassignment costs one pass and yields the same row groups for every office.
      */
     void writeDifference(ChangeIndex.RowChangeConsumer consumer) {
+        writeDifference((batch, changes) -> batch.getIndex().scanChanges(slot, changes), consumer);
+    }
+
+    /** Writes the net change of what {@code scanner} visits in each batch. */
+    void writeDifference(
+            BiConsumer<Batch, ChangeIndex.RowChangeConsumer> scanner, ChangeIndex.RowChangeConsumer consumer) {
         Long2ObjectOpenHashMap<NetChange> merged = new Long2ObjectOpenHashMap<>();
         for (int index = 0; index < batches.size(); index++) {
             boolean afterLargest = index > largestIndex;
             if (index != largestIndex) {
-                batches.get(index).getIndex().scanChanges(slot, (table, row, oldAddress, newAddress) -> {
+                scanner.accept(batches.get(index), (table, row, oldAddress, newAddress) -> {
                     NetChange change =
                             merged.computeIfAbsent(packRow(table, row), _ -> new NetChange(oldAddress, afterLargest));
                     change.newAddress = newAddress;
@@ -102,7 +109,7 @@ public final class RecentChanges implements AutoCloseable {
             }
         }
         if (!batches.isEmpty()) {
-            batches.get(largestIndex).getIndex().scanChanges(slot, (table, row, oldAddress, newAddress) -> {
+            scanner.accept(batches.get(largestIndex), (table, row, oldAddress, newAddress) -> {
                 NetChange change = merged.remove(packRow(table, row));
                 consumer.accept(
                         table,

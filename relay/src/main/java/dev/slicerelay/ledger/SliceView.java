@@ -11,9 +11,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -154,12 +155,26 @@ public final class SliceView implements AutoCloseable {
         });
     }
 
+    /** Returns the address of each of {@code rows}, which are in the slice. */
+    long[] findAddresses(int table, int... rows) {
+        Overlay overlay = getOverlay(table);
+        return readStore(() -> Arrays.stream(rows)
+                .mapToLong(row ->
+                        overlay.rows().contains(row) ? overlay.addresses().get(row) : slices.getAddress(table, row))
+                .toArray());
+    }
+
+    /** Returns the key of a row that exists at a pinned horizon. */
+    byte[] readKey(int table, int row) {
+        return readStore(() -> slices.readKey(table, row));
+    }
+
     @Override
     public void close() {
         pin.close();
     }
 
-    private int readStore(IntSupplier read) {
+    private <T> T readStore(Supplier<T> read) {
         // The first call does nearly all the work, so that the writer does not wait for it.
         updateOverlays();
         readLock.lock();
@@ -169,7 +184,7 @@ public final class SliceView implements AutoCloseable {
                         "the schema changed after horizon " + getPosition().horizon() + "; retry");
             }
             updateOverlays();
-            return read.getAsInt();
+            return read.get();
         } finally {
             readLock.unlock();
         }

@@ -82,10 +82,12 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void beginRebuild(Definition definition) {
         Mirror previous = mirror;
-hub.detachLedger(
-previous != null && previous.getDefinition().id() != definition.id() ? Reason.DEFINITION_CHANGED : Reason.UNAVAILABLE,
-"the relay is rebuilding its store from the source");
-closeStore();
+        hub.detachLedger(
+                previous != null && previous.getDefinition().id() != definition.id()
+                        ? Reason.DEFINITION_CHANGED
+                        : Reason.UNAVAILABLE,
+                "the relay is rebuilding its store from the source");
+        closeStore();
         loadedRowCount.reset();
         blockedReason = "";
         mirror = Mirror.create(storeDirectory, definition);
@@ -207,10 +209,10 @@ closeStore();
     @Override
     public void close() {
         hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store");
-closeStore();
-}
+        closeStore();
+    }
 
-private void closeStore() {
+    private void closeStore() {
         contents = null;
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);

@@ -70,7 +70,11 @@ final class SchemaBuilder {
 
     /** Removes the padding of a character(n) that references text, because SQLite would find no parent for it. */
     Column buildColumn(SourceTable table, SourceColumn source) {
-        Column column = source.replicated();
+        // An initial value in a key could be a duplicate, and in a foreign key an orphan.
+        boolean isKeyColumn = chooseKey(table).contains(source.id())
+                || table.references().stream()
+                        .anyMatch(key -> key.childColumnIds().contains(source.id()));
+        Column column = isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated();
         boolean referencesText = column.kind() == ValueKind.PADDED_TEXT
                 && table.references().stream()
                         .filter(key -> key.childColumnIds().contains(column.id()))

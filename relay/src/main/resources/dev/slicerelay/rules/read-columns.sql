@@ -40,6 +40,17 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
        a.attnotnull AND (a.attrelid, a.attnum) NOT IN (
            SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0
        ) AS not_null,
+       -- The value that ADD COLUMN gave the existing rows, which a partitioned table stores in its partitions.
+       -- The text of other types depends on catalog rows outside the snapshot.
+       CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typname !~ '^_?(reg|aclitem|pg_)'
+           THEN array_to_string(coalesce(a.attmissingval, (
+               SELECT p.attmissingval
+               FROM pg_inherits i
+               JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
+               JOIN pg_attribute p ON p.attrelid = c.oid AND p.attname = a.attname AND p.atthasmissing
+               WHERE i.inhparent = r.table_id
+               ORDER BY c.oid LIMIT 1)), '')
+       END AS initial_value,
        a.attcollation
 FROM resolved r
 JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'

@@ -26,16 +26,26 @@ import java.util.stream.Stream;
 public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
     public static final DerivedColumns NONE = new DerivedColumns(Map.of());
 
-    /** Adds, drops, retypes or replaces a column of one table. Names and ids are reused. */
+    /** Adds, drops, retypes or replaces a column of one table, or changes its initial value. Names and ids are reused. */
     public DerivedColumns changeColumn(RandomGenerator random, int tableCount) {
-        int table = random.nextInt(tableCount);
+        // Successive changes of one table are the hard case.
+        int table = random.nextInt(4) == 0 ? random.nextInt(tableCount) : tableCount - 1;
         int id = random.nextInt(1000, 1004);
         List<Column> columns = new ArrayList<>(getColumns(table));
         String name = "derived" + id / 2;
-        if (!columns.removeIf(column -> column.name().equals(name)) || random.nextBoolean()) {
+        String initialValue = random.nextBoolean() ? null : Integer.toString(random.nextInt(1, 4));
+        if (!columns.isEmpty() && random.nextInt(4) == 0) {
+            columns.add(columns.removeLast().withInitialValue(initialValue));
+        } else if (!columns.removeIf(column -> column.name().equals(name)) || random.nextInt(3) == 0) {
             boolean isText = random.nextBoolean();
             columns.add(new Column(
-                    id, name, isText ? ValueKind.TEXT : ValueKind.INTEGER, 0, isText ? "text" : "bigint", false));
+                    id,
+                    name,
+                    isText ? ValueKind.TEXT : ValueKind.INTEGER,
+                    0,
+                    isText ? "text" : "bigint",
+                    false,
+                    initialValue));
         }
         Map<Integer, List<Column>> changed = new HashMap<>(columnsByTable);
         changed.put(table, columns);
@@ -82,7 +92,7 @@ public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
             } else if (column.kind().isLong()) {
                 writer.addLong(value);
             } else {
-                writer.addString("value " + value);
+                writer.addString(Long.toString(value));
             }
         }
         IntStream.range(0, row.getColumnCount()).forEach(column -> writer.addValue(row, column));

@@ -55,6 +55,13 @@ final class FaultInjector {
             office.database.resetPosition();
         });
         addFault(4, "definition change", (_, _) -> source.changeDefinition());
+        addFault(2, "column changes during an office outage", (_, office) -> {
+            crashOffice(office);
+            for (int change = 0; change < 5; change++) {
+                environment.queue.scheduleAt(
+                        Math.min(endNanos, environment.chooseDeadline(1, 5000)), source::changeColumn);
+            }
+        });
         addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
         addFault(1, "source restart", (_, _) -> source.startEpoch());
         addFault(1, "source restore", (_, _) -> {

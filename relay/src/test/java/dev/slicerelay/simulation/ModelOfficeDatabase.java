@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
@@ -35,6 +36,7 @@ final class ModelOfficeDatabase implements OfficeDatabase {
     private OfficeState state = OfficeState.EMPTY;
     private boolean isAuditRequested;
     private boolean wasEverEdited;
+    private boolean wasInspected;
 
     ModelOfficeDatabase(Environment environment, PromiseChecker checker, Schema initialSchema) {
         this.initialSchema = initialSchema;
@@ -71,7 +73,9 @@ final class ModelOfficeDatabase implements OfficeDatabase {
                     .filter(index -> from.get(index).name().equals(column.name())
                             && from.get(index).kind() == column.kind())
                     .findFirst()
-                    .ifPresentOrElse(index -> writer.addValue(row, index), writer::addNull);
+                    .ifPresentOrElse(
+                            index -> writer.addValue(row, index),
+                            () -> writer.addValue(PostgresText.parseInitialValues(List.of(column)), 0));
         }
         return writer.finishRow();
     }
@@ -143,6 +147,14 @@ final class ModelOfficeDatabase implements OfficeDatabase {
         Map<RowKey, byte[]> rows = migrateRows(state.rows(), getLocalSchema(), schema);
         changes.forEach(change -> rows.compute(change.key(), (_, oldImage) -> change.applyTo(schema, oldImage)));
         Set<RowKey> editedKeys = checker.checkDelivery(state, changes, to.get(), rows);
+        environment.recordCoverageIf(
+                !wasInspected
+                        && !state.rows().isEmpty()
+                        && IntStream.range(0, schema.tables().size())
+                                .anyMatch(table -> !schema.getTable(table)
+                                        .hasSameLayout(getLocalSchema().getTable(table))),
+                CoveragePoint.COLUMN_CHANGE_WITHOUT_COMPARISON);
+        wasInspected = false;
         state = new OfficeState(to.get(), schema, rows, editedKeys);
         backups.add(state);
     }
@@ -170,6 +182,7 @@ final class ModelOfficeDatabase implements OfficeDatabase {
                 new BitSet(),
                 isAuditRequested ? this::requestAudit : () -> {});
         isAuditRequested = false;
+        wasInspected = true;
         return snapshot;
     }
 

@@ -95,10 +95,17 @@ final class ModelSource {
 
     /** Replaces the rules or one predicate, changes a column, or renames a table. */
     void changeDefinition() {
+        changeDefinition(environment.random.nextInt(8));
+    }
+
+    void changeColumn() {
+        changeDefinition(3);
+    }
+
+    private void changeDefinition(int choice) {
         Schema schema = variant.base().schema();
         List<Rule> rules = variant.base().rules();
         DerivedColumns columns = variant.columns();
-        int choice = environment.random.nextInt(8);
         if (choice == 0) {
             rules = RandomDefinitions.createRules(environment.random, schema);
         } else if (choice < 3) {

@@ -45,6 +45,9 @@ public abstract class SchemaStatements {
 
     public abstract String formatConversion(String columnName, Column to);
 
+    /** Returns the constant for the {@link Column#initialValue} of {@code column}, which must have one. */
+    public abstract String formatInitialValue(Column column);
+
     /** Precedes all DDL of a transaction that calls {@link #retypeColumn}. */
     public void prepareRetype() throws SQLException {}
 
@@ -82,8 +85,12 @@ public abstract class SchemaStatements {
         session.executeSql("UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL");
     }
 
-    public final void addColumn(TableName table, Column column) throws SQLException {
-        alterTable(table, "ADD COLUMN " + formatColumn(column));
+    /** Adds a column in which the existing rows have its initial value. Neither database rewrites them for that. */
+    public void addColumn(TableName table, Column column) throws SQLException {
+        alterTable(
+                table,
+                "ADD COLUMN " + formatColumn(column)
+                        + (column.initialValue() == null ? "" : " DEFAULT " + formatInitialValue(column)));
     }
 
     public final void renameColumn(TableName table, String from, String to) throws SQLException {

@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +50,7 @@ public final class Migration {
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
+    private final Map<Integer, Map<Integer, String>> unwrittenValuesByTable = new TreeMap<>();
     private boolean restoredObjects;
     private boolean changedCatalog;
     private boolean keptAllRows;
@@ -95,8 +98,7 @@ public final class Migration {
                 requireColumns(mapping);
                 mappings.add(mapping);
             }
-            restoredObjects |= hasStoredLayout(schema.getTable(table))
-                    && (mapping == null || mapping.columns().stream().anyMatch(column -> column.previous() == null));
+            restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
         }
         discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
         keptAllRows = createdTables.isEmpty()
@@ -120,7 +122,9 @@ public final class Migration {
         }
         for (TableMapping mapping : mappings) {
             if (mapping.previous() != null) {
-                new TableMigration(dialect, mapping, mapping.previous()).migrateTable();
+                unwrittenValuesByTable.put(
+                        schema.tables().indexOf(mapping.table()),
+                        new TableMigration(dialect, mapping, mapping.previous()).migrateTable());
             }
         }
         for (int table : createdTables.stream().toArray()) {
@@ -136,10 +140,28 @@ public final class Migration {
                 key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
     }
 
-    /** Returns whether the stored schema has {@code table} with the same layout, so that a relay need not compare it. */
-    private boolean hasStoredLayout(Table table) {
+    /** Returns whether the database lacks a column of {@code table} that the stored schema has too. */
+    private boolean lacksStoredColumn(Table table, @Nullable TableMapping mapping) {
         return stored != null
-                && stored.tables().stream().anyMatch(other -> other.id() == table.id() && other.hasSameLayout(table));
+                && stored.tables().stream()
+                        .filter(other -> other.id() == table.id())
+                        .flatMap(other -> other.columns().stream())
+                        .anyMatch(known -> mapping == null
+                                || mapping.columns().stream()
+                                        .anyMatch(column -> column.previous() == null
+                                                && column.column().id() == known.id()));
+    }
+
+    /** Returns the updates that must follow {@link #prepareTables} and precede the delivery's rows. */
+    public List<Message.Chunk> readInitialUpdates(BoundSchema bound) throws SQLException {
+        List<Message.Chunk> chunks = new ArrayList<>();
+        for (Map.Entry<Integer, Map<Integer, String>> entry : unwrittenValuesByTable.entrySet()) {
+            if (!entry.getValue().isEmpty()) {
+                chunks.addAll(InitialValueUpdates.readUpdates(
+                        session, schema, bound.getTable(entry.getKey()), entry.getValue()));
+            }
+        }
+        return chunks;
     }
 
     public void createPostponedIndexes() throws SQLException {

@@ -139,10 +139,13 @@ public final class SchemaMapping {
     }
 
     private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {
+        SchemaStatements statements = dialect.getSchemaStatements();
+        if (previous == null && column.initialValue() != null) {
+            return new ColumnMapping(column, null, statements.formatInitialValue(column), false);
+        }
         if (previous == null || local.findColumn(previous.name()).isEmpty()) {
             return new ColumnMapping(column, null, NO_VALUE, false);
         }
-        SchemaStatements statements = dialect.getSchemaStatements();
         ValueCodec codec = dialect.getRowStatements().getCodec();
         String localType = local.getColumn(previous.name()).type();
         boolean retyped = statements.needsRetype(previous, column)

@@ -14,7 +14,9 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ final class TableMigration {
     private final Table previous;
     private final LocalTable local;
     private final TableName name;
+    private final Map<Integer, String> unwrittenValues = new HashMap<>();
 
     TableMigration(Dialect dialect, TableMapping mapping, Table previous) {
         this.dialect = dialect;
@@ -40,7 +43,8 @@ final class TableMigration {
         name = dialect.getTableName(mapping.table());
     }
 
-    void migrateTable() throws SQLException {
+    /** Returns, by column index, the expressions of the initial values that {@link InitialValueUpdates} must write. */
+    Map<Integer, String> migrateTable() throws SQLException {
         if (mapping.reloaded()) {
             requireNoLocalData();
             session.executeSql("DELETE FROM " + name.toSql());
@@ -66,6 +70,7 @@ final class TableMigration {
         if (replacesKey) {
             statements.addPrimaryKey(mapping.table());
         }
+        return unwrittenValues;
     }
 
     private void removeColumn(String column) throws SQLException {
@@ -107,11 +112,14 @@ final class TableMigration {
         Column column = columnMapping.column();
         Column previousColumn = columnMapping.previous();
         if (previousColumn == null) {
+            boolean hasInitialValue = !columnMapping.expression().equals(SchemaMapping.NO_VALUE);
             if (local.findIndex(local.listLocalColumns(previous), column.name()) < 0) {
-                statements.addColumn(name, column);
+                statements.addColumn(name, hasInitialValue ? column : column.withInitialValue(null));
             } else if (hasValues(column.name())) {
                 throw new OfficeDatabaseException("the source has added column " + column.name() + " to table " + name
                         + ", which would overwrite the local column of that name; rename or drop the local column");
+            } else if (hasInitialValue) {
+                unwrittenValues.put(mapping.columns().indexOf(columnMapping), columnMapping.expression());
             }
             return;
         }

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -84,6 +86,19 @@ final class PostgresSchemaStatements extends SchemaStatements {
     public void clearColumn(TableName table, String columnName) throws SQLException {
         super.clearColumn(table, columnName);
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+    }
+
+    @Override
+    public String formatInitialValue(Column column) {
+        String escaped =
+                requireNonNull(column.initialValue()).replace("\\", "\\\\").replace("'", "''");
+        return "CAST(E'" + escaped + "' AS " + column.sqlType() + ")";
+    }
+
+    @Override
+    public void addColumn(TableName table, Column column) throws SQLException {
+        super.addColumn(table, column);
+        alterTable(table, "ALTER COLUMN " + SqlText.quoteName(column.name()) + " DROP DEFAULT");
     }
 
     @Override

@@ -1,6 +1,10 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -9,7 +13,9 @@ import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +87,16 @@ final class SqliteSchemaStatements extends SchemaStatements {
     @Override
     public String formatConversion(String columnName, Column to) {
         return "CAST(" + SqlText.quoteName(columnName) + (to.kind().isLong() ? " AS INTEGER)" : " AS TEXT)");
+    }
+
+    @Override
+    public String formatInitialValue(Column column) {
+        Row row = PostgresText.parseInitialValues(List.of(column));
+        return switch (requireNonNull(dialect.getRowStatements().getCodec().encodeValue(column, row, 0))) {
+            case Number number -> new BigDecimal(number.toString()).toPlainString();
+            case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
+            case Object text -> "'" + text.toString().replace("'", "''") + "'";
+        };
     }
 
     @Override
