@@ -111,7 +111,11 @@ final class Auditor {
             DifferenceReport report = new DifferenceReport(view);
             audit = new Audit(
                     view,
-                    ledger.startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), report),
+                    ledger.startComparison(
+                            view,
+                            Comparison.createFirstQuery(view.getSchema(), false),
+                            !queuedRequests.isEmpty(),
+                            report),
                     report,
                     new Inspection(link, runtime.createId()));
             activeRequests.addAll(queuedRequests);

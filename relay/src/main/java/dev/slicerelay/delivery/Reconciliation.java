@@ -85,7 +85,7 @@ final class Reconciliation implements AutoCloseable {
                 comparedTables.clear();
                 return null;
             }
-            comparison = generation.ledger().startComparison(view, getQuery(), builder);
+            comparison = generation.ledger().startComparison(view, getQuery(), true, builder);
         }
         comparison.processAnswer(answer);
         return comparison.isComplete() ? builder.buildPlan(view) : null;

@@ -24,11 +24,11 @@ public final class Comparison implements AutoCloseable {
     private InventoryQuery query;
 
     /** Takes ownership of {@code storage}, and expects the answer to {@code firstQuery}. */
-    Comparison(SliceView view, InventoryQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
+    Comparison(SliceHasher hasher, InventoryQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
         this.storage = storage;
         query = firstQuery;
-        tables = IntStream.range(0, view.getSchema().tables().size())
-                .mapToObj(table -> new TableComparison(view, table, sink, storage))
+        tables = IntStream.range(0, hasher.getView().getSchema().tables().size())
+                .mapToObj(table -> new TableComparison(hasher, table, sink, storage))
                 .toList();
     }
 

@@ -1,7 +1,5 @@
 package dev.slicerelay.ledger;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
@@ -16,9 +14,12 @@ import dev.slicerelay.store.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public final class Ledger {
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
 
     private int unrecordedBatchCount;
+
+    /** Empty until a comparison needs it, and again after {@link LedgerOptions#windowRetention}. */
+    private final AtomicReference<Optional<SharedScan>> sharedScan = new AtomicReference<>(Optional.empty());
 
     /** Receives the oldest horizons at which the key graph and the row images are still needed. */
     @FunctionalInterface
@@ -146,7 +150,10 @@ public final class Ledger {
     }
 
     public void releaseHorizons(Releaser releaser) {
-        BatchWindow.Bounds bounds = window.evictBatches(options.nanoClock().getAsLong());
+        long nowNanos = options.nanoClock().getAsLong();
+        BatchWindow.Bounds bounds = window.evictBatches(nowNanos);
+        sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
+                && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 
@@ -248,14 +255,26 @@ public final class Ledger {
         return new PlanBuilder(directory, options, getSchema(), getImages());
     }
 
-    /** Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it. */
-    public Comparison startComparison(SliceView view, InventoryQuery firstQuery, DifferenceSink sink) {
-        return new Comparison(view, firstQuery, sink, createSpillBuffer());
+    /**
+     * Starts a comparison of {@code view} that expects the answer to {@code firstQuery}. The caller closes it.
+     *
+     * @param sharesScans whether to spend memory on scans that the comparisons of other offices can use too
+     */
+    public Comparison startComparison(
+            SliceView view, InventoryQuery firstQuery, boolean sharesScans, DifferenceSink sink) {
+        SliceHasher hasher = new SliceHasher(view, window, sharesScans ? this::joinSharedScan : Optional::empty);
+        return new Comparison(hasher, firstQuery, sink, createSpillBuffer());
+    }
+
+    private Optional<SharedScan> joinSharedScan() {
+        return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(
+                new SharedScan(getHead().horizon(), options.nanoClock().getAsLong()))));
     }
 
     /** Compares {@code view} with rows that this process can read. */
     public void compareRows(SliceView view, RowSource rows, DifferenceSink sink) {
-        try (Comparison comparison = startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), sink);
+        try (Comparison comparison =
+                        startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), false, sink);
                 InventoryScanner scanner = new InventoryScanner(view.getSchema(), rows, createSpillBuffer())) {
             while (!comparison.isComplete()) {
                 comparison.processAnswer(scanner.computeAnswer(comparison.getQuery()));

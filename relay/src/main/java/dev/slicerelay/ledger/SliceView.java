@@ -2,10 +2,8 @@ package dev.slicerelay.ledger;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.model.Row;
-import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -25,7 +23,8 @@ import org.roaringbitmap.RoaringBitmap;
  * writer pays nothing for a view, and the overlay grows only with this office's changes while the view is open.
  */
 public final class SliceView implements AutoCloseable {
-    private static final int ROWS_PER_LOCK = 1 << 16;
+    /** The number of row ids that are read under one lock. It is also the size of a bitmap container. */
+    static final int RANGE_ROW_COUNT = 1 << 16;
 
     private final Slices slices;
     private final Schema schema;
@@ -38,11 +37,9 @@ public final class SliceView implements AutoCloseable {
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
 
-    /** Receives a row id, the address of its version, and a cursor over that version. */
-    @FunctionalInterface
-    interface ImageConsumer {
-        void accept(int row, long address, Row values);
-    }
+    /** The office set and the address of consecutive row ids. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record StoredRange(int[] sets, long[] addresses, int slotLimit) {}
 
     SliceView(
             Slices slices,
@@ -80,88 +77,92 @@ public final class SliceView implements AutoCloseable {
         return pin;
     }
 
-    /** Visits all of the slice's rows of {@code table} with their values. */
-    void scanImages(int table, ImageConsumer consumer) {
-        RowReader reader = new RowReader(getSchema().getTable(table).columns());
-        IntArrayList rows = new IntArrayList();
-        LongArrayList addresses = new LongArrayList();
-        // One office's rows are scattered over the image log, so their cache misses are overlapped.
-        Runnable flushGroup = () -> {
-            getImages().prefetchImages(addresses.toLongArray());
-            for (int index = 0; index < rows.size(); index++) {
-                long address = addresses.getLong(index);
-                consumer.accept(
-                        rows.getInt(index), address, reader.wrap(getImages().readImage(address)));
-            }
-            rows.clear();
-            addresses.clear();
-        };
-        scanRows(table, -1, (row, address) -> {
-            rows.add(row);
-            addresses.add(address);
-            if (rows.size() == Prefetcher.GROUP_SIZE) {
-                flushGroup.run();
-            }
-        });
-        flushGroup.run();
+    OfficeSets getSets() {
+        return slices.getSets();
+    }
+
+    /** Returns the number of ranges of row ids in which the slice may have rows of {@code table}. */
+    int countRanges(int table) {
+        return slot == Slices.NOT_FOUND ? 0 : readStore(() -> Math.ceilDiv(slices.getRowLimit(table), RANGE_ROW_COUNT));
     }
 
     /** Visits the slice's rows of {@code table}. It may skip those whose version is from {@code changedAfter} or earlier. */
     void scanRows(int table, long changedAfter, Slices.RowConsumer consumer) {
+        int rangeCount = countRanges(table);
+        for (int range = 0; range < rangeCount; range++) {
+            scanRange(table, range * RANGE_ROW_COUNT, changedAfter, consumer);
+        }
+    }
+
+    /** As {@link #scanRows}, for the range that starts at {@code fromRow}. */
+    void scanRange(int table, int fromRow, long changedAfter, Slices.RowConsumer consumer) {
         Overlay overlay = getOverlay(table);
         IntArrayList rows = new IntArrayList();
         LongArrayList addresses = new LongArrayList();
-        int rowLimit = slot == Slices.NOT_FOUND ? 0 : readStore(() -> slices.getRowLimit(table));
-        for (int start = 0; start < rowLimit; start += ROWS_PER_LOCK) {
-            int fromRow = start;
-            int toRow = Math.min(rowLimit, fromRow + ROWS_PER_LOCK);
-            rows.clear();
-            addresses.clear();
-            int count = readStore(() -> {
-                slices.scanRows(table, fromRow, toRow, slot, changedAfter, (row, address) -> {
-                    rows.add(row);
-                    addresses.add(address);
-                });
-                return rows.size();
+        int toRow = fromRow + Math.min(RANGE_ROW_COUNT, Integer.MAX_VALUE - fromRow);
+        int count = readStore(() -> {
+            slices.scanRows(table, fromRow, toRow, slot, changedAfter, (row, address) -> {
+                rows.add(row);
+                addresses.add(address);
             });
-            boolean overlaid = overlay.rows().intersects(fromRow, toRow);
-            for (int index = 0; index < count; index++) {
-                if (!overlaid || !overlay.rows().contains(rows.getInt(index))) {
-                    consumer.accept(rows.getInt(index), addresses.getLong(index));
-                }
-            }
-            for (long row = overlay.rows().nextValue(fromRow);
-                    row >= 0 && row < toRow;
-                    row = overlay.rows().nextValue((int) row + 1)) {
-                if (overlay.addresses().containsKey((int) row)) {
-                    consumer.accept((int) row, overlay.addresses().get((int) row));
-                }
+            return rows.size();
+        });
+        boolean overlaid = overlay.rows().intersects(fromRow, toRow);
+        for (int index = 0; index < count; index++) {
+            if (!overlaid || !overlay.rows().contains(rows.getInt(index))) {
+                consumer.accept(rows.getInt(index), addresses.getLong(index));
             }
         }
+        for (long row = overlay.rows().nextValue(fromRow);
+                row >= 0 && row < toRow;
+                row = overlay.rows().nextValue((int) row + 1)) {
+            if (overlay.addresses().containsKey((int) row)) {
+                consumer.accept((int) row, overlay.addresses().get((int) row));
+            }
+        }
+    }
+
+    /** Returns the rows that changed for the office between the view's horizon and the head. The view owns the result. */
+    RoaringBitmap findLaterChangedRows(int table) {
+        updateOverlays();
+        return getOverlay(table).rows();
+    }
+
+    /** Reads the range that starts at {@code firstRow} for all offices, and at the head instead of the view's horizon. */
+    StoredRange readStoredRange(int table, int firstRow) {
+        return readStore(() -> {
+            int[] sets = new int[Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow)];
+            long[] addresses = new long[sets.length];
+            Arrays.setAll(sets, index -> slices.getSet(table, firstRow + index));
+            Arrays.setAll(addresses, index -> slices.getAddress(table, firstRow + index));
+            return new StoredRange(sets, addresses, slices.getSlotLimit());
+        });
     }
 
     /** Returns the row id of {@code key} if the row is in the slice, otherwise {@link Slices#NOT_FOUND}. */
     int findRow(int table, byte[] key) {
         return readStore(() -> {
             int row = slices.findRow(table, key);
-            if (row == Slices.NOT_FOUND) {
-                return row;
-            }
-            Overlay overlay = getOverlay(table);
-            boolean inSlice = overlay.rows().contains(row)
-                    ? overlay.addresses().containsKey(row)
-                    : slices.getSets().containsOffice(slices.getSet(table, row), slot);
+            boolean inSlice = row != Slices.NOT_FOUND && findAddress(table, getOverlay(table), row) != RowImages.ABSENT;
             return inSlice ? row : Slices.NOT_FOUND;
         });
     }
 
-    /** Returns the address of each of {@code rows}, which are in the slice. */
+    /** Returns the address of each of {@code rows}, or {@link RowImages#ABSENT} for one outside the slice. */
     long[] findAddresses(int table, int... rows) {
         Overlay overlay = getOverlay(table);
         return readStore(() -> Arrays.stream(rows)
-                .mapToLong(row ->
-                        overlay.rows().contains(row) ? overlay.addresses().get(row) : slices.getAddress(table, row))
+                .mapToLong(row -> findAddress(table, overlay, row))
                 .toArray());
+    }
+
+    private long findAddress(int table, Overlay overlay, int row) {
+        if (overlay.rows().contains(row)) {
+            return overlay.addresses().getOrDefault(row, RowImages.ABSENT);
+        }
+        return slices.getSets().containsOffice(slices.getSet(table, row), slot)
+                ? slices.getAddress(table, row)
+                : RowImages.ABSENT;
     }
 
     /** Returns the key of a row that exists at a pinned horizon. */

@@ -10,8 +10,9 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryQuery.Scope;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -37,13 +38,14 @@ final class TableComparison {
     private static final int MIDDLE_DEPTH = 10;
     private static final int ALWAYS_LISTED_ROW_COUNT = 64;
 
+    private final SliceHasher hasher;
     private final SliceView view;
     private final int tableIndex;
     private final Table table;
     private final DifferenceSink sink;
     private final SpillBuffer storage;
 
-    /** The row ids and addresses of each unanswered key scope, by the scope's first bucket. */
+    /** The row ids of each unanswered key scope, by the scope's first bucket. */
     private final Map<Integer, SpillBuffer.Handle> localRowsByScope = new HashMap<>();
 
     /** The differing buckets found so far at the current depth. */
@@ -58,8 +60,9 @@ final class TableComparison {
     /** A scope to ask for, and the estimated number of digests or keys in its answer. */
     record PendingScope(Scope scope, long entryCount) {}
 
-    TableComparison(SliceView view, int tableIndex, DifferenceSink sink, SpillBuffer storage) {
-        this.view = view;
+    TableComparison(SliceHasher hasher, int tableIndex, DifferenceSink sink, SpillBuffer storage) {
+        this.hasher = hasher;
+        view = hasher.getView();
         this.tableIndex = tableIndex;
         this.sink = sink;
         this.storage = storage;
@@ -102,9 +105,9 @@ final class TableComparison {
         leafDepth = Integer.numberOfTrailingZeros(leafCount);
         ByteBuffer bytes = ByteBuffer.allocate(leafCount * Long.BYTES);
         LongBuffer digests = bytes.asLongBuffer();
-        view.scanImages(tableIndex, (_, _, values) -> {
-            int leaf = InventoryScanner.computeBucket(table, values, leafDepth);
-            digests.put(leaf, digests.get(leaf) + values.computeHash() + 1);
+        hasher.scanHashes(tableIndex, (_, bucket, hash) -> {
+            int leaf = bucket >>> (InventoryQuery.MAX_DEPTH - leafDepth);
+            digests.put(leaf, digests.get(leaf) + hash + 1);
         });
         if (sumDigests(digests, 0, 0) != remoteDigest) {
             leafDigests = storage.writeBytes(bytes.array());
@@ -165,13 +168,11 @@ final class TableComparison {
     private void partitionLocalRows(int depth, int[] firstBuckets) {
         List<ByteWriter> partitions =
                 Stream.generate(ByteWriter::new).limit(firstBuckets.length).toList();
-        view.scanImages(tableIndex, (row, address, values) -> {
-            int bucket = InventoryScanner.computeBucket(table, values, depth);
+        hasher.scanHashes(tableIndex, (row, deepestBucket, _) -> {
+            int bucket = deepestBucket >>> (InventoryQuery.MAX_DEPTH - depth);
             if (differentBuckets.get(bucket)) {
                 int index = Arrays.binarySearch(firstBuckets, bucket);
-                ByteWriter partition = partitions.get(index >= 0 ? index : -index - 2);
-                partition.writeVarint(row);
-                partition.writeVarint(address);
+                partitions.get(index >= 0 ? index : -index - 2).writeVarint(row);
             }
         });
         for (int index = 0; index < firstBuckets.length; index++) {
@@ -192,12 +193,26 @@ final class TableComparison {
     }
 
     private void compareKeys(Scope scope, Map<ByteBuffer, Long> remoteHashes) {
-        RowReader reader = new RowReader(table.columns());
         ByteReader localRows =
                 new ByteReader(storage.readBytes(requireNonNull(localRowsByScope.remove(scope.buckets()[0]))));
         while (localRows.hasRemaining()) {
-            int row = (int) localRows.readVarint();
-            long address = localRows.readVarint();
+            IntArrayList rows = new IntArrayList();
+            while (localRows.hasRemaining() && rows.size() < Prefetcher.GROUP_SIZE) {
+                rows.add((int) localRows.readVarint());
+            }
+            compareRows(rows.toIntArray(), remoteHashes);
+        }
+        remoteHashes.keySet().forEach(key -> sink.deleteKey(tableIndex, key.array()));
+    }
+
+    /** Removes the keys of {@code rows} from {@code remoteHashes}. */
+    private void compareRows(int[] rows, Map<ByteBuffer, Long> remoteHashes) {
+        RowReader reader = new RowReader(table.columns());
+        long[] addresses = view.findAddresses(tableIndex, rows);
+        view.getImages().prefetchImages(addresses.clone());
+        for (int index = 0; index < rows.length; index++) {
+            int row = rows[index];
+            long address = addresses[index];
             reader.wrap(view.getImages().readImage(address));
             Long remoteHash = remoteHashes.remove(ByteBuffer.wrap(RowWriter.encodeKey(table, reader)));
             if (remoteHash == null) {
@@ -206,6 +221,5 @@ final class TableComparison {
                 sink.updateRow(tableIndex, row, RowImages.ABSENT, address);
             }
         }
-        remoteHashes.keySet().forEach(key -> sink.deleteKey(tableIndex, key.array()));
     }
 }

@@ -102,7 +102,7 @@ class ComparisonTest {
             IdCollector collector = new IdCollector(mirror.getImages(), new EnumMap<>(Operation.class));
             try (SliceView view = ledger.openView("1");
                     Comparison comparison =
-                            ledger.startComparison(view, Comparison.createFirstQuery(SCHEMA, true), collector);
+                            ledger.startComparison(view, Comparison.createFirstQuery(SCHEMA, true), true, collector);
                     InventoryScanner scanner =
                             new InventoryScanner(SCHEMA, remoteRows, new SpillBuffer(directory, 1000))) {
                 while (!comparison.isComplete()) {

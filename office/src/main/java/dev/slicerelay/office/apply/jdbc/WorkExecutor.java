@@ -93,9 +93,9 @@ final class WorkExecutor {
         }
         ChangeApplier applier =
                 new ChangeApplier(dialect, bound, work.pending(), mode, migration::createPostponedIndexes);
-if (!sameSchema) {
-applier.applyChunks(migration.readInitialUpdates(bound), 0, 0);
-}
+        if (!sameSchema) {
+            applier.applyChunks(migration.readInitialUpdates(bound), 0, 0);
+        }
         applyRows(work, applier);
         if (!sameSchema) {
             new OrphanEvictor(dialect, bound, work.pending(), applier.getWriter())

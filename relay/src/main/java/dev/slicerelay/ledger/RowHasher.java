@@ -1,0 +1,57 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.RowImages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Hashes rows of one table in groups, which overlaps their cache misses in the image log. Not thread-safe. */
+final class RowHasher implements Slices.RowConsumer {
+    private final RowImages images;
+    private final Table table;
+    private final HashConsumer consumer;
+    private final RowReader reader;
+    private final IntArrayList rows = new IntArrayList();
+    private final LongArrayList addresses = new LongArrayList();
+
+    /** Receives a row id, the row's bucket at {@link InventoryQuery#MAX_DEPTH}, and its hash. */
+    @FunctionalInterface
+    interface HashConsumer {
+        void accept(int row, int bucket, long hash);
+    }
+
+    RowHasher(SliceView view, int tableIndex, HashConsumer consumer) {
+        this.consumer = consumer;
+        images = view.getImages();
+        table = view.getSchema().getTable(tableIndex);
+        reader = new RowReader(table.columns());
+    }
+
+    @Override
+    public void accept(int row, long address) {
+        rows.add(row);
+        addresses.add(address);
+        if (rows.size() == Prefetcher.GROUP_SIZE) {
+            flushRows();
+        }
+    }
+
+    /** Passes the remaining rows to the consumer. */
+    void flushRows() {
+        images.prefetchImages(addresses.toLongArray());
+        for (int index = 0; index < rows.size(); index++) {
+            reader.wrap(images.readImage(addresses.getLong(index)));
+            consumer.accept(
+                    rows.getInt(index),
+                    InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH),
+                    reader.computeHash());
+        }
+        rows.clear();
+        addresses.clear();
+    }
+}
