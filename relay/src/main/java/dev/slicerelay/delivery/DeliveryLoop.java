@@ -128,7 +128,7 @@ final class DeliveryLoop {
         CompletableFuture<Work> work = state.getUnfinishedWork();
         enterState(new Stopped());
         auditor.stop();
-        return work.thenApply(Work::discardChunks);
+        return work.thenApply(Work::retainResumablePart);
     }
 
     /** See {@link Auditor#requestAudit}. */

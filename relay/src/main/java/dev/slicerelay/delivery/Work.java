@@ -25,8 +25,8 @@ sealed interface Work extends AutoCloseable {
         });
     }
 
-    /** Returns this work without the chunks that it has encoded for a connection that is now closed. */
-    default Work discardChunks() {
+    /** Returns what a later connection can resume of this work, and releases the rest. */
+    default Work retainResumablePart() {
         return this;
     }
 
@@ -54,7 +54,11 @@ sealed interface Work extends AutoCloseable {
         }
 
         @Override
-        public Work discardChunks() {
+        public Work retainResumablePart() {
+            if (transfer.getId() == Transfer.INLINE_ID) {
+                close();
+                return new None();
+            }
             transfer.releaseBudget();
             return new Sending(transfer);
         }

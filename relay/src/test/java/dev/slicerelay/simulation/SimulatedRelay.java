@@ -27,9 +27,9 @@ final class SimulatedRelay {
     final String name;
     final RelayDisk disk;
     final LedgerOptions ledgerOptions;
+    final DeliveryOptions deliveryOptions;
     private final Environment environment;
     private final ModelSource source;
-    private final DeliveryOptions deliveryOptions;
     private Instance instance;
     private Position position = Position.NONE;
     private long openedHorizon;

@@ -1,0 +1,51 @@
+package dev.slicerelay.simulation;
+
+import dev.slicerelay.delivery.DeliveryOptions;
+import java.time.Duration;
+import java.io.IOException;
+import dev.slicerelay.ledger.Ledger;
+import java.util.List;
+import java.nio.file.Path;
+import dev.slicerelay.relay.Replica;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+
+class InterruptedDeliveryTest {
+    @Test
+    void inlineDeliveryPinsNoImagesAfterItsSessionEnds(@TempDir Path directory) throws IOException {
+        int checkedSeedCount = 0;
+        for (long seed = 0; seed < 20; seed++) {
+            Environment environment = new Environment(seed);
+            environment.stopFaults();
+            ModelSource source = new ModelSource(environment, 4, 40);
+            SimulatedRelay relay = new SimulatedRelay(environment, source, "relay", directory.resolve("relay" + seed));
+            if (relay.deliveryOptions.inlineEntryCount() == DeliveryOptions.DEFAULT.inlineEntryCount()) {
+                relay.startIfStopped();
+                try (Replica replica = relay.getInstance().replica()) {
+                    interruptDelivery(environment, source, relay, directory);
+                    Ledger ledger = requireNonNull(replica.getContents()).ledger();
+                    ledger.releaseHorizons((_, imageHorizon) -> assertThat(imageHorizon).isEqualTo(ledger.getHead().horizon()));
+                }
+                checkedSeedCount++;
+            }
+        }
+        assertThat(checkedSeedCount).isPositive();
+    }
+
+    /** Sends a delivery to an office that has stopped reading, and waits for the silence timeout and the window retention. */
+    private static void interruptDelivery(Environment environment, ModelSource source, SimulatedRelay relay, Path directory) {
+        String officeId = source.getHead().getEvaluator().listOfficeIds().getFirst();
+        SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, directory);
+        office.startIfStopped();
+        environment.queue.runFor(Duration.ofSeconds(30));
+        office.getProcess().kill();
+        for (int second = 0; second < 30; second++) {
+            source.commitTransaction(10);
+            environment.queue.runFor(Duration.ofSeconds(1));
+        }
+        environment.queue.runFor(Duration.ofSeconds(30));
+        office.crash();
+    }
+}
