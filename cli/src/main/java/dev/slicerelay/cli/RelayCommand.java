@@ -70,7 +70,8 @@ final class RelayCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         RelayOptions options = new RelayOptions(
                 sourceOption.getUrl(), listen, advertised, dataDirectory, http, logRetention, journalRetention);
-        try (RelayNode relay = RelayNode.start(options);
+        try (HeapShrinker _ = new HeapShrinker();
+RelayNode relay = RelayNode.start(options);
                 ShutdownHook _ = new ShutdownHook(relay::close)) {
             relay.awaitTermination();
         }
