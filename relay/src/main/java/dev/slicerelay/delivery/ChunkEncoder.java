@@ -1,5 +1,8 @@
 package dev.slicerelay.delivery;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import dev.slicerelay.model.Hashing;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
@@ -18,17 +21,21 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns row groups into chunks. Thread-safe. Large groups are cached by content, so the rows of a list that enters many
- * offices are read, encoded and compressed once.
+ * Turns row groups into chunks. Thread-safe. A large group is cached by content from its second request on, so the rows of
+ * a list that enters many offices are encoded twice, and the groups that only one office needs are not retained.
  */
 final class ChunkEncoder {
     private static final long CACHE_BYTES = 192L << 20;
+    private static final int REQUEST_HASH_COUNT = 1 << 17;
 
     private final Ledger ledger;
     private final int chunkBytes;
     private final int minCachedRowCount;
     private final Cache<CacheKey, Chunk> cache;
     private final LargeRowBudget budget;
+
+    /** A direct-mapped set of the hashes of requested keys. A collision costs one more encoding or cache entry. */
+    private final AtomicIntegerArray requestHashes = new AtomicIntegerArray(REQUEST_HASH_COUNT);
 
     private record CacheKey(RowGroup group, int firstRow) {}
 
@@ -58,10 +65,22 @@ final class ChunkEncoder {
 
     /** Encodes as many rows from {@code firstRow} on as fit in one chunk. */
     Chunk encodeGroup(RowGroup group, int firstRow) {
-        if (group.rowCount() < minCachedRowCount) {
+        CacheKey key = new CacheKey(group, firstRow);
+        if (group.rowCount() < minCachedRowCount || !recordRequest(key)) {
             return encodeEntries(group, readEntries(group, firstRow));
         }
-        return cache.get(new CacheKey(group, firstRow), _ -> encodeEntries(group, readEntries(group, firstRow)));
+        return cache.get(key, _ -> encodeEntries(group, readEntries(group, firstRow)));
+    }
+
+    /** Frees expired chunks. The cache does that by itself only while it is in use. */
+    void evictExpiredChunks() {
+        cache.cleanUp();
+    }
+
+    /** Returns whether {@code key} was probably requested before. */
+    private boolean recordRequest(CacheKey key) {
+        int hash = key.hashCode();
+        return requestHashes.getAndSet(Math.floorMod(Hashing.addLong(0, hash), REQUEST_HASH_COUNT), hash) == hash;
     }
 
     List<RowGroup.Entry> readEntries(RowGroup group, int firstRow) {

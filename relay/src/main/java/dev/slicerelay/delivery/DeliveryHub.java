@@ -52,6 +52,10 @@ public final class DeliveryHub implements SessionAcceptor {
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
         readiness.confirmCurrent(asOfNanos, history);
+        Readiness.Confirmation confirmation = readiness.getConfirmation();
+        if (confirmation != null) {
+            confirmation.generation().encoder().evictExpiredChunks();
+        }
     }
 
     /** Wakes the sessions that wait for a new horizon. */
