@@ -71,7 +71,7 @@ final class RelayCommand implements Callable<Integer> {
         RelayOptions options = new RelayOptions(
                 sourceOption.getUrl(), listen, advertised, dataDirectory, http, logRetention, journalRetention);
         try (HeapShrinker _ = new HeapShrinker();
-RelayNode relay = RelayNode.start(options);
+                RelayNode relay = RelayNode.start(options);
                 ShutdownHook _ = new ShutdownHook(relay::close)) {
             relay.awaitTermination();
         }

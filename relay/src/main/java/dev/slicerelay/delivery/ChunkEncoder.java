@@ -1,13 +1,11 @@
 package dev.slicerelay.delivery;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import dev.slicerelay.model.Hashing;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -29,6 +29,9 @@ import java.util.function.Supplier;
 final class DeliveryLoop {
     private static final long BUDGET_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** A live delivery is large above this multiple of {@link DeliveryOptions#inlineEntryCount}. */
+    private static final long LARGE_DELIVERY_FACTOR = 16;
+
     private final DeliveryRuntime runtime;
     private final DeliveryOptions options;
     private final SessionObserver observer;
@@ -266,7 +269,7 @@ final class DeliveryLoop {
             auditor.startIfDue(fromHorizon, slot);
         }
         if (changes.getEntryCount() > options.inlineEntryCount()) {
-            planOnWorker(runtime.liveExecutor(), () -> planner.planRecentChanges(from, changes));
+            planOnWorker(chooseLiveExecutor(changes.getEntryCount()), () -> planner.planRecentChanges(from, changes));
         } else {
             deliverInline(changes, nowNanos);
         }
@@ -347,7 +350,7 @@ final class DeliveryLoop {
             runTransferStep(runtime.planningExecutor(), transfer, () -> planner.appendCatchUp(transfer));
         } else if (link.isWritable()) {
             runTransferStep(
-                    phase == Phase.LIVE ? runtime.liveExecutor() : runtime.bulkExecutor(),
+                    phase == Phase.LIVE ? chooseLiveExecutor(expectedRowCount) : runtime.bulkExecutor(),
                     transfer,
                     () -> new Work.Sending(transfer, transfer.encodeChunks(options.turnBytes())));
         } else {
@@ -368,6 +371,12 @@ final class DeliveryLoop {
                 beginWork(next);
             }
         });
+    }
+
+    private Executor chooseLiveExecutor(long rowCount) {
+        return rowCount > LARGE_DELIVERY_FACTOR * options.inlineEntryCount()
+                ? runtime.largeLiveExecutor()
+                : runtime.liveExecutor();
     }
 
     private void planOnWorker(Executor worker, Supplier<Work> task) {

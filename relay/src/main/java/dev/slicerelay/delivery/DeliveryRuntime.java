@@ -9,7 +9,8 @@ import java.util.random.RandomGenerator;
  * and their first-in, first-out order shares each quota fairly.
  *
  * @param random thread-safe
- * @param liveExecutor plans and encodes large deliveries to current offices
+ * @param liveExecutor plans and encodes the deliveries to current offices that are too large for a link's thread
+ * @param largeLiveExecutor takes the largest of those, so that the others do not queue behind the plans of a reassignment
  * @param planningExecutor plans catch-ups, reconciliations and first loads
  * @param bulkExecutor encodes them
  * @param auditExecutor compares the inventories of current offices
@@ -18,6 +19,7 @@ public record DeliveryRuntime(
         LongSupplier nanoClock,
         RandomGenerator random,
         Executor liveExecutor,
+        Executor largeLiveExecutor,
         Executor planningExecutor,
         Executor bulkExecutor,
         Executor auditExecutor) {

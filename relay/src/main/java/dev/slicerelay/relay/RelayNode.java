@@ -153,11 +153,13 @@ public final class RelayNode implements AutoCloseable {
 
     private DeliveryRuntime createRuntime() {
         int coreCount = Runtime.getRuntime().availableProcessors();
+        int liveThreadCount = Math.max(2, coreCount * 3 / 4);
         int backgroundThreadCount = Math.max(2, coreCount * 3 / 8);
         return new DeliveryRuntime(
                 System::nanoTime,
                 new SecureRandom(),
-                createExecutor("live", Math.max(2, coreCount * 3 / 4)),
+                createExecutor("live", liveThreadCount),
+                createExecutor("large-live", liveThreadCount),
                 createExecutor("planning", backgroundThreadCount),
                 createExecutor("bulk", backgroundThreadCount),
                 createExecutor("audit", 2));

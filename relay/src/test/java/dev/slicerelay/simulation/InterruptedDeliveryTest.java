@@ -1,16 +1,17 @@
 package dev.slicerelay.simulation;
 
-import dev.slicerelay.delivery.DeliveryOptions;
-import java.time.Duration;
-import java.io.IOException;
-import dev.slicerelay.ledger.Ledger;
-import java.util.List;
-import java.nio.file.Path;
-import dev.slicerelay.relay.Replica;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.delivery.DeliveryOptions;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.relay.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class InterruptedDeliveryTest {
     @Test
@@ -26,7 +27,8 @@ class InterruptedDeliveryTest {
                 try (Replica replica = relay.getInstance().replica()) {
                     interruptDelivery(environment, source, relay, directory);
                     Ledger ledger = requireNonNull(replica.getContents()).ledger();
-                    ledger.releaseHorizons((_, imageHorizon) -> assertThat(imageHorizon).isEqualTo(ledger.getHead().horizon()));
+                    ledger.releaseHorizons((_, imageHorizon) ->
+                            assertThat(imageHorizon).isEqualTo(ledger.getHead().horizon()));
                 }
                 checkedSeedCount++;
             }
@@ -35,7 +37,8 @@ class InterruptedDeliveryTest {
     }
 
     /** Sends a delivery to an office that has stopped reading, and waits for the silence timeout and the window retention. */
-    private static void interruptDelivery(Environment environment, ModelSource source, SimulatedRelay relay, Path directory) {
+    private static void interruptDelivery(
+            Environment environment, ModelSource source, SimulatedRelay relay, Path directory) {
         String officeId = source.getHead().getEvaluator().listOfficeIds().getFirst();
         SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, directory);
         office.startIfStopped();

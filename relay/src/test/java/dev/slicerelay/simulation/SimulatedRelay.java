@@ -122,6 +122,7 @@ final class SimulatedRelay {
                 environment.queue::getNanos,
                 environment.random,
                 process.createPool(environment.chooseInt(1, 100)),
+                process.createPool(environment.chooseInt(1, 100)),
                 process.createPool(environment.chooseInt(1, 1500)),
                 process.createPool(environment.chooseInt(1, 100)),
                 process.createPool(environment.chooseInt(1, 1500)));
