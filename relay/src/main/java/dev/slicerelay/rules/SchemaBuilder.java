@@ -71,7 +71,7 @@ final class SchemaBuilder {
     /** Removes the padding of a character(n) that references text, because SQLite would find no parent for it. */
     Column buildColumn(SourceTable table, SourceColumn source) {
         // An initial value in a key could be a duplicate, and in a foreign key an orphan.
-        boolean isKeyColumn = chooseKey(table).contains(source.id())
+        boolean isKeyColumn = excluded.chooseKey(table).contains(source.id())
                 || table.references().stream()
                         .anyMatch(key -> key.childColumnIds().contains(source.id()));
         Column column = isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated();
