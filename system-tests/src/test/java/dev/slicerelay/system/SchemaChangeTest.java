@@ -103,7 +103,8 @@ final class SchemaChangeTest {
         CREATE TABLE old_product (PRIMARY KEY (id)) INHERITS (product);
         INSERT INTO old_product SELECT id, 'old', NULL, weight FROM product
         """);
-        fixture.startCluster(RULES + "  - {table: old_product, all_offices: true, where: id < 10}\n", 1);
+        String rules = RULES.replace("tables:", "tables:\n  old_product: {exclude_columns: [cost]}");
+fixture.startCluster(rules + "  - {table: old_product, all_offices: true, where: id < 10}\n", 1);
         fixture.applyChanges("UPDATE product SET weight = -weight");
         assertThat(fixture.getOffices())
                 .allSatisfy(office -> assertThat(office.getDatabase().queryRows("SELECT code FROM product"))
