@@ -89,8 +89,12 @@ public abstract class SchemaStatements {
     public void addColumn(TableName table, Column column) throws SQLException {
         alterTable(
                 table,
-                "ADD COLUMN " + formatColumn(column)
+                "ADD COLUMN " + SqlText.quoteName(column.name()) + " " + readAddedColumnType(table, column)
                         + (column.initialValue() == null ? "" : " DEFAULT " + formatInitialValue(column)));
+    }
+
+    protected String readAddedColumnType(TableName table, Column column) throws SQLException {
+        return getColumnType(column);
     }
 
     public final void renameColumn(TableName table, String from, String to) throws SQLException {

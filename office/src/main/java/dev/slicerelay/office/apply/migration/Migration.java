@@ -266,6 +266,9 @@ public final class Migration {
             List<LocalTable> removedTables,
             List<TableMapping> mappings) {
         Set<TableName> tables = objects.listTablesWithObsoleteObjects(catalog, storedTables);
+        if (discardedValues) {
+            storedTables.forEach(table -> tables.add(table.name()));
+        }
         mappings.stream()
                 .filter(TableMapping::isAltered)
                 .forEach(mapping -> tables.add(mapping.local().name()));

@@ -38,6 +38,11 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    protected String readAddedColumnType(TableName table, Column column) throws SQLException {
+        return readDefinition(table).adaptType(getColumnType(column));
+    }
+
+    @Override
     public void createTable(Table table) throws SQLException {
         session.executeSql(formatCreateTable(table) + (hasRowidKey(table) ? "" : " WITHOUT ROWID"));
     }

@@ -134,7 +134,12 @@ final class SqliteTableDefinition {
         while (tokens.size() > 1 && !COLUMN_CONSTRAINT_KEYWORDS.contains(toKeyword(tokens.get(1)))) {
             tokens.remove(1);
         }
-        tokens.add(1, " " + (strict && (type.isEmpty() || type.equals("NUMERIC")) ? "ANY" : type) + " ");
+        tokens.add(1, " " + adaptType(type) + " ");
+    }
+
+    /** Returns {@code type}, or ANY if this is a STRICT table that does not allow it. */
+    String adaptType(String type) {
+        return strict && (type.isEmpty() || type.equals("NUMERIC")) ? "ANY" : type;
     }
 
     /** Returns the tokens without comments. */

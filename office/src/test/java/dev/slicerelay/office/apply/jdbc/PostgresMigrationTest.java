@@ -36,12 +36,16 @@ class PostgresMigrationTest {
 
     /** The reader starts to wait after the office's only deadlock check, so a deadlock would abort the reader. */
     @ParameterizedTest
-    @CsvSource({"item, part", "part, item"})
-    void doesNotDeadlockWithReaderOfSeveralTables(String firstTable, String secondTable) throws SQLException {
+    @CsvSource({"item, part, text", "part, item, text", "tag, item, integer"})
+    void doesNotDeadlockWithReaderOfSeveralTables(String firstTable, String secondTable, String nameType)
+            throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(ITEM, PART, "tag: id integer"));
+        office.deliverChanges();
         office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE " + firstTable);
-        office.setSchema(TestSchemas.parseSchema(ITEM + "; weight integer", PART + "; weight integer"));
+        office.setSchema(TestSchemas.parseSchema(
+                ITEM.replace("text", nameType) + "; weight integer", PART + "; weight integer", "tag: id integer"));
 
-        CompletableFuture<Void> migration = CompletableFuture.runAsync(() -> office.deliverChanges("~item|1|Apple|7"));
+        CompletableFuture<Void> migration = CompletableFuture.runAsync(() -> office.deliverChanges("~item|1|5|7"));
         Database database = new Database(office.getTarget());
         Polling.waitUntil(
                 "the migration has waited for longer than deadlock_timeout",
@@ -53,7 +57,7 @@ class PostgresMigrationTest {
         assertThat(office.queryRows("SELECT id FROM " + secondTable)).containsExactly("1");
         office.executeSql("COMMIT");
         migration.join();
-        assertThat(office.queryRows("TABLE item")).containsExactly("1|Apple|7");
+        assertThat(office.queryRows("TABLE item")).containsExactly("1|5|7");
     }
 
     @Test

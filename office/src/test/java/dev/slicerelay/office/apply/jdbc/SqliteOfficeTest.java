@@ -77,6 +77,18 @@ class SqliteOfficeTest {
     }
 
     @Test
+    void addsNumberColumnsToStrictTable() throws SQLException {
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY) STRICT");
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.reconcileRows("item|1");
+
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; price numeric(10,2); weight real"));
+        office.reconcileRows("item|1|1.25|NaN");
+
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|1.25|NaN");
+    }
+
+    @Test
     void keepsConflictPolicyOfLocalTrigger() throws SQLException {
         office.deliverChanges();
         office.executeSql(
