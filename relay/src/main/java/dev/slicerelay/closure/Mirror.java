@@ -254,6 +254,11 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     @Override
+    public int countOffices() {
+        return offices.countOffices();
+    }
+
+    @Override
     public int getSlotLimit() {
         return offices.getSlotLimit();
     }

@@ -7,7 +7,8 @@ import dev.slicerelay.store.RowImages;
 /**
  * Read access to the rows and their office sets at the last committed horizon.
  *
- * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets} and {@link #findOfficeSlot} may be called at any time.
+ * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets}, {@link #findOfficeSlot} and {@link #countOffices} may be
+ * called at any time.
  * The other methods may run concurrently with each other, and the caller excludes the writer.
  *
  * <p>A key keeps its row id, across a delete and a new insert too, and the id is not given to another key, until the
@@ -41,6 +42,8 @@ public interface Slices {
      * has no such row. An id keeps its slot for the life of the store.
      */
     int findOfficeSlot(String officeId);
+
+    int countOffices();
 
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();

@@ -41,7 +41,7 @@ final class DeliveryLoopFactory {
                 executor,
                 ledger,
                 new DeliveryPlanner(generation, officeId, runtime::createId),
-                new DeliveryPacer(options, runtime.getNanos()),
+                new DeliveryPacer(options, ledger.countOffices(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));
     }

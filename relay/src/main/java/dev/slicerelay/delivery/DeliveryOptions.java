@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * The timing and size limits of sessions.
  *
- * @param deliveryInterval the least time between two deliveries to an office, which bounds its commit rate
+ * @param deliveryInterval the least time between two deliveries to an office, which bounds its commit rate. {@link
+ *     DeliveryPacer} shortens it if there are few offices.
  * @param positionInterval how often an office that no change concerns commits its position, so that any relay can continue
  *     from its recent batches
  * @param silenceTimeout how long an office may send nothing

@@ -2,19 +2,33 @@ package dev.slicerelay.delivery;
 
 /** Decides when an office's next delivery is due. All times are readings of the session's clock. Owned by the link's thread. */
 final class DeliveryPacer {
-    /** The interval between deliveries follows this multiple of the last one's duration, up to this multiple of its minimum. */
+    /**
+     * With fewer offices than this, the minimum interval shrinks in proportion, so that lag falls while the total rate of
+     * deliveries stays the same.
+     */
+    private static final int FULL_INTERVAL_OFFICE_COUNT = 200;
+
+    /** The interval stops shrinking at this number of offices, which bounds one office's commit rate. */
+    private static final int SHORTEST_INTERVAL_OFFICE_COUNT = 50;
+
+    /** The interval follows this multiple of the last delivery's duration, up to this multiple of the full interval. */
     private static final int PACING_FACTOR = 3;
 
     /** How often in one delivery interval the ledger is polled while its horizons change nothing for the office. */
     private static final int EMPTY_POLLS_PER_INTERVAL = 4;
 
-    private final long deliveryIntervalNanos;
+    private final long minIntervalNanos;
+    private final long maxIntervalNanos;
     private final long positionIntervalNanos;
     private long nextPollNanos;
     private long lastDeliveryNanos;
 
-    DeliveryPacer(DeliveryOptions options, long nowNanos) {
-        deliveryIntervalNanos = options.deliveryInterval().toNanos();
+    DeliveryPacer(DeliveryOptions options, int officeCount, long nowNanos) {
+        long fullIntervalNanos = options.deliveryInterval().toNanos();
+        minIntervalNanos = fullIntervalNanos
+                * Math.clamp(officeCount, SHORTEST_INTERVAL_OFFICE_COUNT, FULL_INTERVAL_OFFICE_COUNT)
+                / FULL_INTERVAL_OFFICE_COUNT;
+        maxIntervalNanos = PACING_FACTOR * fullIntervalNanos;
         positionIntervalNanos = options.positionInterval().toNanos();
         nextPollNanos = nowNanos;
         lastDeliveryNanos = nowNanos;
@@ -32,7 +46,7 @@ final class DeliveryPacer {
 
     /** Records a poll that found new horizons without a change for the office. */
     void onEmptyPoll(long nowNanos) {
-        nextPollNanos = nowNanos + deliveryIntervalNanos / EMPTY_POLLS_PER_INTERVAL;
+        nextPollNanos = nowNanos + minIntervalNanos / EMPTY_POLLS_PER_INTERVAL;
     }
 
     void onDeliveryBegun(long nowNanos) {
@@ -42,8 +56,7 @@ final class DeliveryPacer {
     /** Larger deliveries cost an office less per row, so one that is slow to acknowledge gets fewer. */
     void onDeliveryAcknowledged(long nowNanos) {
         long durationNanos = nowNanos - lastDeliveryNanos;
-        nextPollNanos = lastDeliveryNanos
-                + Math.clamp(
-                        PACING_FACTOR * durationNanos, deliveryIntervalNanos, PACING_FACTOR * deliveryIntervalNanos);
+        nextPollNanos =
+                lastDeliveryNanos + Math.clamp(PACING_FACTOR * durationNanos, minIntervalNanos, maxIntervalNanos);
     }
 }

@@ -184,6 +184,11 @@ public final class Ledger {
         return horizon < lastConversionHorizon ? null : window.pinHorizon(horizon);
     }
 
+    /** Returns the number of offices at the head. Never blocks. */
+    public int countOffices() {
+        return slices.countOffices();
+    }
+
     public RowImages getImages() {
         return slices.getImages();
     }

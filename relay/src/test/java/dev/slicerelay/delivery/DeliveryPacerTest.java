@@ -2,7 +2,10 @@ package dev.slicerelay.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DeliveryPacerTest {
     private static final long INTERVAL_NANOS =
@@ -10,7 +13,16 @@ class DeliveryPacerTest {
     /** The clock overflows during each test, as {@link System#nanoTime} may. */
     private static final long START_NANOS = Long.MAX_VALUE - 1;
 
-    private final DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, START_NANOS);
+    private DeliveryPacer pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, 1_500, START_NANOS);
+
+    @ParameterizedTest
+    @CsvSource({"1, 40", "50, 40", "100, 80", "200, 160", "5000, 160"})
+    void fewerOfficesShortenTheMinimumIntervalButNotTheMaximum(int officeCount, long expectedMillis) {
+        pacer = new DeliveryPacer(DeliveryOptions.DEFAULT, officeCount, START_NANOS);
+
+        assertThat(Duration.ofNanos(computeIntervalAfter(0))).hasMillis(expectedMillis);
+        assertThat(computeIntervalAfter(2 * INTERVAL_NANOS)).isEqualTo(3 * INTERVAL_NANOS);
+    }
 
     @Test
     void firstPollIsDueImmediately() {
