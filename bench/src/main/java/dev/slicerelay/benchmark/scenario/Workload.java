@@ -66,11 +66,12 @@ public final class Workload implements AutoCloseable {
         return recording;
     }
 
-    /** Waits until every office has logged a delivery that includes all transactions so far. */
-    public void drainDeliveries() throws SQLException {
-        commitTransaction(Transaction.createBroadcast());
+    /** Waits until every office has logged a delivery that includes all transactions so far. Returns the transaction that it commits for that purpose. */
+    public Commit drainDeliveries() throws SQLException {
+        Commit broadcast = commitTransaction(Transaction.createBroadcast());
         product.waitForOffices(options.getRunningOffices());
         horizons.readNewHorizons();
+        return broadcast;
     }
 
     /** Returns the move that is applied in the source, if any. Scenarios leave at most one applied. */
