@@ -13,7 +13,6 @@ import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -98,7 +97,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     public String formatInitialValue(Column column) {
         Row row = PostgresText.parseInitialValues(List.of(column));
         return switch (requireNonNull(dialect.getRowStatements().getCodec().encodeValue(column, row, 0))) {
-            case Number number -> new BigDecimal(number.toString()).toPlainString();
+            case Number number -> number.toString();
             case byte[] bytes -> "x'" + HexFormat.of().formatHex(bytes) + "'";
             case Object text -> "'" + text.toString().replace("'", "''") + "'";
         };
