@@ -10,12 +10,12 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded on other threads while the caller reads
- * further, and so is the rest after {@link #decodeAhead}. Not thread-safe.
+ * further. Not thread-safe.
  */
 final class DecodingPipeline {
     private static final int BLOCK_BYTES = 256 << 10;
     private static final int MAX_PENDING_BYTES = 8 * BLOCK_BYTES;
-    private static final int MIN_SUBMITTED_BYTES = 16 << 10;
+    
 
     private final RecordDecoder decoder;
     private final JournalBatch batch;
@@ -40,20 +40,14 @@ final class DecodingPipeline {
         }
     }
 
-    JournalBatch getBatch() {
-        return batch;
-    }
+    
 
-    /** Starts to decode the last tuples, while the caller applies earlier batches. */
-    void decodeAhead() {
-        if (tupleBytes >= MIN_SUBMITTED_BYTES) {
-            submitBlock();
-        }
-    }
+    
 
     void finishBatch() throws IOException {
         drainBlocks(0);
         addRecords(decoder.decodeTuples(tuples, batch.unreadableTables()));
+        batch.changes().reduceCounts();
     }
 
     private void submitBlock() {

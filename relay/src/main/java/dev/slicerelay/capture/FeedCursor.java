@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class FeedCursor {
 
     private static final Logger LOG = LoggerFactory.getLogger(FeedCursor.class);
-    private static final int MAX_HORIZONS_PER_READ = 256;
+    private static final int MAX_HORIZONS_PER_READ = 1024;
 
     private final Source source;
     private final ChangeSink sink;

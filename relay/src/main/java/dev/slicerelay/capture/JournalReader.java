@@ -1,5 +1,15 @@
 package dev.slicerelay.capture;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+import java.util.ArrayList;
+import java.io.Closeable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.source.Source;
@@ -18,8 +28,8 @@ final class JournalReader {
     private static final long MEMORY_LIMIT =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-    /** About what socket buffers hold, so that the source produces the next batches while these are applied. */
-    private static final long MAX_PENDING_BYTES = 1 << 20;
+    /** Each group of batches costs one round trip to the source. */
+    private static final long MIN_GROUP_BYTES = 1 << 20;
 
     private final Source source;
     private final Schema schema;
@@ -39,6 +49,9 @@ final class JournalReader {
         }
     }
 
+    /** Consecutive batches that one check has shown to be complete. */
+    private record Group(int batchCount, long byteCount) {}
+
     JournalReader(Source source, Schema schema, CatalogState state, Path spillDirectory) {
         this.source = source;
         this.schema = schema;
@@ -47,49 +60,116 @@ final class JournalReader {
     }
 
     /**
-     * Passes on the batch between each two consecutive elements of {@code horizons}, once it is known to be complete.
+     * Passes on the batch between each two consecutive elements of {@code horizons}, once it is known to be complete. While
+     * the caller's thread consumes one group of batches, another thread reads the next. No read continues after the return.
      *
      * @param skippedTables tables to report as unreadable without parsing their records
      */
     void readBatches(Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
             throws SQLException, IOException {
-        JournalQuery.TupleStream tuples = JournalQuery.queryTuples(connection, horizons);
-        JournalTuple tuple = tuples.readTuple();
-        Position start = horizons.getFirst().position();
-        Queue<DecodingPipeline> pending = new ArrayDeque<>();
-        long pendingBytes = 0;
-        try {
-            for (int index = 1; index < horizons.size(); index++) {
-                if (pendingBytes > MAX_PENDING_BYTES) {
-                    try (Connection idleConnection = source.getConnection()) {
-                        requireCoverage(idleConnection, start);
-                    }
-                    drainBatches(pending, consumer);
-                    pendingBytes = 0;
-                    start = horizons.get(index - 1).position();
-                }
-                JournalBatch batch = new JournalBatch(
-                        horizons.get(index), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
-                                skippedTables.clone());
-                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
-                pending.add(pipeline);
-                while (tuple != null && tuple.batchIndex() == index) {
-                    pendingBytes += tuple.countBytes();
-                    pipeline.addTuple(tuple);
-                    tuple = tuples.readTuple();
-                }
-                if (pending.size() > 1) {
-                    pipeline.decodeAhead();
-                }
+        // The executor closes first, which waits for its task.
+        try (GroupReader reader = new GroupReader(connection, horizons, skippedTables);
+                ExecutorService executor = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("journal-reader").factory())) {
+            Group group = reader.readGroup();
+            while (reader.hasNextGroup()) {
+                // Two groups with very large rows might not fit in the heap together.
+                Future<Group> nextGroup = group.byteCount() <= MEMORY_LIMIT ? executor.submit(reader::readGroup) : null;
+                reader.consumeGroup(group, consumer);
+                group = nextGroup == null ? reader.readGroup() : awaitGroup(nextGroup);
             }
-            if (tuple != null) {
+            reader.consumeGroup(group, consumer);
+        }
+    }
+
+    /** Rethrows the reader's own exception, whose type decides between a retry and a rebuild. */
+    private static Group awaitGroup(Future<Group> group) throws SQLException, IOException {
+        try {
+            return group.get();
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case SQLException cause -> throw cause;
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> throw new IllegalStateException("cannot read the journal", e);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("the journal read was interrupted", e);
+        }
+    }
+
+    /** Divides the result of one journal query into groups of complete batches. */
+    private final class GroupReader implements Closeable {
+        private final Connection connection;
+        private final List<Horizon> horizons;
+        private final BitSet skippedTables;
+        private final JournalQuery.TupleStream tuples;
+
+        /** The batches that are not consumed yet, in order. */
+        private final Queue<JournalBatch> openBatches = new ConcurrentLinkedQueue<>();
+
+        private int lastBatchIndex;
+        private @Nullable JournalTuple nextTuple;
+
+        GroupReader(Connection connection, List<Horizon> horizons, BitSet skippedTables) throws SQLException {
+            this.connection = connection;
+            this.horizons = horizons;
+            this.skippedTables = skippedTables;
+            tuples = JournalQuery.queryTuples(connection, horizons);
+            nextTuple = tuples.readTuple();
+        }
+
+        boolean hasNextGroup() {
+            return lastBatchIndex < horizons.size() - 1;
+        }
+
+        Group readGroup() throws SQLException, IOException {
+            int firstIndex = lastBatchIndex;
+            
+            long groupBytes = 0;
+            while (hasNextGroup() && groupBytes < MIN_GROUP_BYTES) {
+                JournalBatch batch = new JournalBatch(
+                        horizons.get(++lastBatchIndex),
+                        new NetChange(schema, spillDirectory, MEMORY_LIMIT),
+                        (BitSet) skippedTables.clone());
+                openBatches.add(batch);
+                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
+                while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {
+                    groupBytes += nextTuple.countBytes();
+                    pipeline.addTuple(nextTuple);
+                    nextTuple = tuples.readTuple();
+                }
+                pipeline.finishBatch();
+            }
+            requireCompleteGroup(horizons.get(firstIndex).position());
+            return new Group(lastBatchIndex - firstIndex, groupBytes);
+        }
+
+        /** Passes on the batches of the oldest group. Another thread may be in {@link #readGroup} meanwhile. */
+        void consumeGroup(Group group, BatchConsumer consumer) throws SQLException, IOException {
+            for (int index = 0; index < group.batchCount(); index++) {
+                consumer.acceptBatch(openBatches.element());
+                openBatches.remove().changes().close();
+            }
+        }
+
+        private void requireCompleteGroup(Position start) throws SQLException {
+            if (hasNextGroup()) {
+                try (Connection idleConnection = source.getConnection()) {
+                    requireCoverage(idleConnection, start);
+                }
+            } else if (nextTuple == null) {
+                requireCoverage(connection, start);
+            } else {
                 throw new IllegalStateException("the journal query returned records out of batch order");
             }
-            requireCoverage(connection, start);
-            drainBatches(pending, consumer);
-        } finally {
-            for (DecodingPipeline pipeline : pending) {
-                pipeline.getBatch().changes().close();
+        }
+
+        @Override
+        public void close() throws IOException {
+            for (JournalBatch batch : openBatches) {
+                batch.changes().close();
             }
         }
     }
@@ -98,15 +178,6 @@ final class JournalReader {
     private static void requireCoverage(Connection connection, Position start) throws SQLException {
         if (Horizons.findHorizon(connection, start).isEmpty()) {
             throw new JournalGapException(start);
-        }
-    }
-
-    private static void drainBatches(Queue<DecodingPipeline> pending, BatchConsumer consumer)
-            throws SQLException, IOException {
-        while (!pending.isEmpty()) {
-            pending.element().finishBatch();
-            consumer.acceptBatch(pending.element().getBatch());
-            pending.remove().getBatch().changes().close();
         }
     }
 }

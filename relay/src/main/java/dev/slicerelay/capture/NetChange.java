@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -44,6 +46,8 @@ final class NetChange implements Closeable {
     private final Object2IntLinkedOpenHashMap<TableBytes> counts = new Object2IntLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<RowReader> readers = new Int2ObjectOpenHashMap<>();
     private final List<SpillFile> partitions = new ArrayList<>();
+    private final List<TableBytes> upsertedImages = new ArrayList<>();
+    private final List<TableBytes> deletedKeys = new ArrayList<>();
     private long memoryBytes;
 
     NetChange(Schema schema, Path spillDirectory, long memoryLimit) {
@@ -77,9 +81,16 @@ final class NetChange implements Closeable {
 
     /** Makes at most one call to {@code sink} for each key, and none for {@code skippedTables}. */
     void emitChanges(ChangeSink sink, BitSet skippedTables) throws IOException {
-        if (partitions.isEmpty()) {
-            emitCounts(sink, skippedTables);
-            return;
+        reduceCounts();
+        for (TableBytes image : upsertedImages) {
+            if (!skippedTables.get(image.table)) {
+                sink.upsertRow(image.table, image.bytes);
+            }
+        }
+        for (TableBytes key : deletedKeys) {
+            if (!skippedTables.get(key.table)) {
+                sink.deleteRow(key.table, key.bytes);
+            }
         }
         for (SpillFile partition : partitions) {
             try (NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1)) {
@@ -92,26 +103,26 @@ final class NetChange implements Closeable {
         }
     }
 
-    private void emitCounts(ChangeSink sink, BitSet skippedTables) {
+    /** Does the part of {@link #emitChanges} that needs no sink and no file. No image may be added afterwards. */
+    void reduceCounts() {
         Set<TableBytes> upsertedKeys = new ObjectOpenHashSet<>(counts.size());
         List<TableBytes> oldKeys = new ArrayList<>();
         counts.object2IntEntrySet().fastForEach(entry -> {
             TableBytes row = entry.getKey();
-            if (skippedTables.get(row.table)) {
-                return;
-            }
+            
             if (entry.getIntValue() > 0) {
                 upsertedKeys.add(extractKey(row));
-                sink.upsertRow(row.table, row.bytes);
+                upsertedImages.add(row);
             } else {
                 oldKeys.add(extractKey(row));
             }
         });
         for (TableBytes key : oldKeys) {
             if (!upsertedKeys.contains(key)) {
-                sink.deleteRow(key.table, key.bytes);
+                deletedKeys.add(key);
             }
         }
+        counts.clear();
     }
 
     private void spillCounts() throws IOException {
