@@ -68,6 +68,11 @@ public final class RelayHost {
         return (int) readMetric("relay_sessions");
     }
 
+    /** Returns the number of the last horizon that this relay has committed. */
+    public long readHorizon() {
+        return readMetric("relay_horizon");
+    }
+
     /** Returns the relay's row count, memory and disk space. The resident size includes mapped row images. */
     public ObjectNode describeSize() {
         return Figures.createObject()

@@ -1,5 +1,9 @@
 package dev.slicerelay.benchmark.scenario;
 
+import java.time.Duration;
+import dev.slicerelay.benchmark.measure.Observations;
+import dev.slicerelay.testkit.Polling;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.RelayHost;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
@@ -33,6 +37,11 @@ final class CostScenarios {
     private static final Logger LOG = LoggerFactory.getLogger(CostScenarios.class);
     private static final int WRITER_COUNT = 192;
     private static final int REPETITION_COUNT = 3;
+
+    /** With the default of 30 seconds, the backlog has 2 minutes of load. */
+    private static final int BACKLOG_INTERVAL_COUNT = 4;
+
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(10);
 
     private CostScenarios() {}
 
@@ -152,12 +161,43 @@ final class CostScenarios {
                             .mapToLong(DeliveryLog.Entry::commitMicros)
                             .min()
                             .orElseThrow());
-            return Figures.createObject()
-                    .put("recordCount", recordCount)
-                    .put("seconds", interval.toSeconds())
-                    .put("recordsPerSecond", Math.round(recordCount / interval.toSeconds()))
-                    .set("usage", observations.describeUsage(interval));
+            return describeThroughput(observations, recordCount, interval);
         };
+    }
+
+    /** One relay resumes with a backlog of the peak load, which another relay has divided into horizons. */
+    static Scenario.Evaluation runRelayBacklog(Workload workload) throws Exception {
+        List<RelayHost> relays = workload.getDeployment().getRelays();
+        if (relays.size() < 2) {
+            throw new IllegalArgumentException("relay-backlog needs --relays 2 or more, found " + relays.size());
+        }
+        RelayHost relay = relays.getFirst();
+        long firstHorizon;
+        try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
+            firstHorizon = relay.readHorizon();
+            relay.getProcess().pause();
+            workload.sleepForFraction(BACKLOG_INTERVAL_COUNT);
+        }
+        long lastHorizon = relays.getLast().readHorizon();
+        long recordCount = workload.getSource()
+                .queryLong("SELECT count(*) FROM slicerelay.horizon earlier, slicerelay.horizon later,"
+                        + " slicerelay.read_batch(earlier.snapshot, later.snapshot) WHERE earlier.number = "
+                        + firstHorizon + " AND later.number = " + lastHorizon);
+        long startMicros = Transaction.readClockMicros();
+        relay.getProcess().resume();
+        Polling.waitUntil(
+                "the relay reaches horizon " + lastHorizon, BACKLOG_TIMEOUT, () -> relay.readHorizon() >= lastHorizon);
+        Interval interval = Interval.since(startMicros);
+        return observations ->
+                describeThroughput(observations, recordCount, interval).put("horizonCount", lastHorizon - firstHorizon);
+    }
+
+    private static ObjectNode describeThroughput(Observations observations, long recordCount, Interval interval) {
+        return Figures.createObject()
+                .put("recordCount", recordCount)
+                .put("seconds", interval.toSeconds())
+                .put("recordsPerSecond", Math.round(recordCount / interval.toSeconds()))
+                .set("usage", observations.describeUsage(interval));
     }
 
     /** Times one relay from process start to readiness: after a kill at peak load, which continues, and after a shutdown. */

@@ -22,6 +22,7 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("relay-kill-in-move", FailoverScenarios::runKillDuringMove),
             Map.entry("relay-restart", CostScenarios::runRelayRestart),
             Map.entry("relay-throughput", CostScenarios::runRelayThroughput),
+            Map.entry("relay-backlog", CostScenarios::runRelayBacklog),
             Map.entry("capture-cost", CostScenarios::runCaptureCost),
             Map.entry("price-bytes", CostScenarios::runPriceBytes),
             Map.entry("offline-office", CatchUpScenarios::runOfflineOffice),
