@@ -1,11 +1,5 @@
 package dev.slicerelay.finvale;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
-
 import dev.slicerelay.finvale.Transaction.Commit;
 import dev.slicerelay.testkit.Database;
 import java.sql.Connection;
@@ -24,9 +18,6 @@ import java.util.function.Consumer;
 /**
  * The open-loop load. Each transaction is due at a time that depends only on the rate; when the source is slow, due
  * transactions queue and none is omitted.
- *
- * <p>One thread draws and dispatches all transactions, because clients that shared the mix would queue for its monitor. As in
- * an application's connection pool, a transaction gets the most recently used idle connection.
  */
 public final class PeakLoad implements AutoCloseable {
     private static final long LONG_TRANSACTION_INTERVAL_NANOS = 1_000_000_000;
@@ -38,10 +29,11 @@ public final class PeakLoad implements AutoCloseable {
     private final Consumer<Commit> listener;
     private final ExecutorService executor =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
-    private final Semaphore idleConnectionCount = new Semaphore(0);
-    private final AtomicReference<@Nullable Exception> failure = new AtomicReference<>();
-    private final Thread dispatcher;
+    private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+    private final AtomicLong plannedRowCount = new AtomicLong();
+    private final AtomicLong longTransactionCount = new AtomicLong();
+    private final long startNanos = System.nanoTime();
+    private volatile boolean stopped;
 
     /** The offered row changes per second, the largest transaction in rows, and the number of connections. */
     public record Settings(int changeRate, int maximumRowCount, int clientCount) {}
@@ -62,25 +54,17 @@ public final class PeakLoad implements AutoCloseable {
         this.mix = mix;
         this.settings = settings;
         this.listener = listener;
-        dispatcher = Thread.ofPlatform().name("load-dispatcher").daemon().start(this::runDispatcher);
+        for (int index = 0; index < settings.clientCount(); index++) {
+            clients.add(CompletableFuture.runAsync(this::runClient, executor));
+        }
     }
 
     /** Waits for the open transactions to commit, and throws if any transaction has failed. */
     @Override
     public void close() {
-        dispatcher.interrupt();
-        try {
-            dispatcher.join();
-            executor.close();
-            for (Connection connection : idleConnections) {
-                connection.close();
-            }
-        } catch (SQLException | InterruptedException e) {
-            failure.compareAndSet(null, e);
-        }
-        if (failure.get() != null) {
-            throw new IllegalStateException("the peak load failed", failure.get());
-        }
+        stopped = true;
+        executor.close();
+        clients.forEach(CompletableFuture::join);
     }
 
     /** Opens a connection with the session settings of a load client. */
@@ -94,55 +78,25 @@ public final class PeakLoad implements AutoCloseable {
         return connection;
     }
 
-    private void runDispatcher() {
-        try {
-            for (int index = 0; index < settings.clientCount(); index++) {
-                releaseConnection(openClient(source));
+    private void runClient() {
+        try (Connection connection = openClient(source)) {
+            while (!stopped) {
+                Transaction transaction = mix.drawTransaction(settings.maximumRowCount());
+                long dueNanos =
+                        (long) (plannedRowCount.getAndAdd(transaction.rowCount()) * 1e9 / settings.changeRate());
+                TimeUnit.NANOSECONDS.sleep(startNanos + dueNanos - System.nanoTime());
+                long interval = dueNanos / LONG_TRANSACTION_INTERVAL_NANOS;
+                boolean staysOpen = transaction.name().equals("place_order")
+                        && longTransactionCount.getAndAccumulate(interval, Math::max) < interval;
+                listener.accept(
+                        staysOpen
+                                ? executeWithDelay(connection, transaction, Duration.ofSeconds(1 + interval % 4))
+                                : runner.runTransaction(transaction, connection));
+                mix.recordCommit(transaction);
             }
-            dispatchTransactions();
-        } catch (InterruptedException _) {
-            // The load is closed.
-        } catch (SQLException | RuntimeException e) {
-            failure.compareAndSet(null, e);
+        } catch (SQLException | InterruptedException e) {
+            throw new IllegalStateException("a client of the peak load failed", e);
         }
-    }
-
-    private void dispatchTransactions() throws InterruptedException {
-        long startNanos = System.nanoTime();
-        long plannedRowCount = 0;
-        long lastLongInterval = 0;
-        while (failure.get() == null) {
-            Transaction transaction = mix.drawTransaction(settings.maximumRowCount());
-            long dueNanos = (long) (plannedRowCount * 1e9 / settings.changeRate());
-            plannedRowCount += transaction.rowCount();
-            long interval = dueNanos / LONG_TRANSACTION_INTERVAL_NANOS;
-            boolean staysOpen = transaction.name().equals("place_order") && lastLongInterval < interval;
-            lastLongInterval = staysOpen ? interval : lastLongInterval;
-            Duration commitDelay = Duration.ofSeconds(staysOpen ? 1 + interval % 4 : 0);
-            TimeUnit.NANOSECONDS.sleep(startNanos + dueNanos - System.nanoTime());
-            idleConnectionCount.acquire();
-            executor.execute(() -> runTransaction(transaction, commitDelay));
-        }
-    }
-
-    private void runTransaction(Transaction transaction, Duration commitDelay) {
-        Connection connection = idleConnections.pop();
-        try {
-            listener.accept(
-                    commitDelay.isZero()
-                            ? runner.runTransaction(transaction, connection)
-                            : executeWithDelay(connection, transaction, commitDelay));
-            mix.recordCommit(transaction);
-        } catch (SQLException | InterruptedException | RuntimeException e) {
-            failure.compareAndSet(null, e);
-        } finally {
-            releaseConnection(connection);
-        }
-    }
-
-    private void releaseConnection(Connection connection) {
-        idleConnections.push(connection);
-        idleConnectionCount.release();
     }
 
     private Commit executeWithDelay(Connection connection, Transaction transaction, Duration delay)

@@ -1,8 +1,5 @@
 package dev.slicerelay.finvale;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedDeque;
-
 import dev.slicerelay.testkit.Database;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -24,8 +21,7 @@ public final class TransactionMix {
     private final SplittableRandom random;
     private final List<PriceList> listsByPopularity;
     private final double listExponent;
-    private final Deque<Transaction> placedOrders = new ConcurrentLinkedDeque<>();
-    private final AtomicInteger placedOrderCount = new AtomicInteger();
+    private final Deque<Transaction> placedOrders = new ArrayDeque<>();
     private long lastOrderId;
     private long lastPaymentId;
     private PriceList movedList;
@@ -70,11 +66,10 @@ public final class TransactionMix {
                 : drawAdministration(rowCount);
     }
 
-    /** Makes a committed order available for cancellation. It takes no lock, because every client calls it. */
-    void recordCommit(Transaction transaction) {
+    /** Makes a committed order available for cancellation. */
+    synchronized void recordCommit(Transaction transaction) {
         if (transaction.name().equals("place_order")) {
             placedOrders.add(transaction);
-            placedOrderCount.incrementAndGet();
         }
     }
 
@@ -89,10 +84,9 @@ public final class TransactionMix {
             return createOrder(customerId, rowCount);
         }
         if (percentile < 45
-                && placedOrderCount.get() > MINIMUM_OPEN_ORDER_COUNT
+                && placedOrders.size() > MINIMUM_OPEN_ORDER_COUNT
                 && placedOrders.getFirst().rowCount() <= maximumRowCount) {
             Transaction order = placedOrders.removeFirst();
-            placedOrderCount.decrementAndGet();
             Object orderId = order.parameters().get(1);
             return Transaction.create("cancel_order", order.rowCount(), orderId, orderId);
         }
