@@ -1,5 +1,11 @@
 package dev.slicerelay.finvale;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+import java.util.Random;
+
 import dev.slicerelay.testkit.Database;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -8,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
-/** Draws the transactions of the peak load. Thread-safe. */
+/** Draws the transactions of the peak load. Thread-safe and lock-free, so that clients never wait for each other. */
 public final class TransactionMix {
     /** The mean share of offices that a price change reaches: with 1,500 offices, 18% of 8% is 21.6 per change. */
     private static final double PRICE_FAN_OUT_SHARE = 0.08;
@@ -18,20 +24,21 @@ public final class TransactionMix {
     private static final List<String> AMENDED_TABLES = List.of("shipment", "sales_order", "invoice_line", "order_line");
 
     private final Dataset dataset;
-    private final SplittableRandom random;
+    private final Random random;
     private final List<PriceList> listsByPopularity;
     private final double listExponent;
-    private final Deque<Transaction> placedOrders = new ArrayDeque<>();
-    private long lastOrderId;
-    private long lastPaymentId;
-    private PriceList movedList;
+    private final Deque<Transaction> placedOrders = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger placedOrderCount = new AtomicInteger();
+    private final AtomicLong lastOrderId;
+    private final AtomicLong lastPaymentId;
+    private volatile PriceList movedList;
 
     /** Continues after the ids that earlier loads have used in {@code source}. */
     public TransactionMix(Dataset dataset, Database source) {
         this.dataset = dataset;
-        lastOrderId = source.queryLong("SELECT max(id) FROM sales_order");
-        lastPaymentId = source.queryLong("SELECT max(id) FROM payment");
-        random = dataset.getScale().createRandom("load", lastOrderId);
+        lastOrderId = new AtomicLong(source.queryLong("SELECT max(id) FROM sales_order"));
+        lastPaymentId = new AtomicLong(source.queryLong("SELECT max(id) FROM payment"));
+        random = new Random(dataset.getScale().createRandom("load", lastOrderId.get()).nextLong());
         listsByPopularity = dataset.getRegularLists().stream()
                 .sorted(Comparator.comparingInt(list -> -list.offices().size()))
                 .toList();
@@ -41,17 +48,17 @@ public final class TransactionMix {
     }
 
     /** Directs a tenth of the price changes to {@code list}. */
-    public synchronized void setMovedList(PriceList list) {
+    public void setMovedList(PriceList list) {
         movedList = list;
     }
 
     /** Creates an order of {@code rowCount - 1} lines, where {@code rowCount} is at most 20. */
-    private synchronized Transaction createOrder(long customerId, int rowCount) {
+    private Transaction createOrder(long customerId, int rowCount) {
         long[] productIds = drawIds(1, dataset.getRowCount("product"), rowCount - 1);
-        return Transaction.create("place_order", rowCount, customerId, ++lastOrderId, productIds);
+        return Transaction.create("place_order", rowCount, customerId, lastOrderId.incrementAndGet(), productIds);
     }
 
-    synchronized Transaction drawTransaction(int maximumRowCount) {
+    Transaction drawTransaction(int maximumRowCount) {
         int rowCount = 1 + random.nextInt(maximumRowCount);
         int percentile = random.nextInt(100);
         if (percentile < 80) {
@@ -67,9 +74,10 @@ public final class TransactionMix {
     }
 
     /** Makes a committed order available for cancellation. */
-    synchronized void recordCommit(Transaction transaction) {
+    void recordCommit(Transaction transaction) {
         if (transaction.name().equals("place_order")) {
             placedOrders.add(transaction);
+            placedOrderCount.incrementAndGet();
         }
     }
 
@@ -78,15 +86,13 @@ public final class TransactionMix {
         int percentile = random.nextInt(100);
         if (rowCount == 3) {
             long invoiceId = drawCustomerRows("invoice", customerId, 1)[0];
-            return Transaction.create("record_payment", rowCount, ++lastPaymentId, invoiceId, customerId);
+            return Transaction.create("record_payment", rowCount, lastPaymentId.incrementAndGet(), invoiceId, customerId);
         }
         if (percentile < 35) {
             return createOrder(customerId, rowCount);
         }
-        if (percentile < 45
-                && placedOrders.size() > MINIMUM_OPEN_ORDER_COUNT
-                && placedOrders.getFirst().rowCount() <= maximumRowCount) {
-            Transaction order = placedOrders.removeFirst();
+        Transaction order = percentile < 45 ? pollOldestOrder(maximumRowCount) : null;
+        if (order != null) {
             Object orderId = order.parameters().get(1);
             return Transaction.create("cancel_order", order.rowCount(), orderId, orderId);
         }
@@ -97,6 +103,20 @@ public final class TransactionMix {
                 .orElseThrow();
         return Transaction.create(
                 "update_" + table, rowCount, drawCustomerRows(table, customerId, rowCount), customerId);
+    }
+
+    /** Returns null if few orders are open, or if the oldest has more than {@code maximumRowCount} rows. */
+    private @Nullable Transaction pollOldestOrder(int maximumRowCount) {
+        Transaction order = placedOrderCount.get() > MINIMUM_OPEN_ORDER_COUNT ? placedOrders.pollFirst() : null;
+        if (order == null) {
+            return null;
+        }
+        if (order.rowCount() > maximumRowCount) {
+            placedOrders.addFirst(order);
+            return null;
+        }
+        placedOrderCount.decrementAndGet();
+        return order;
     }
 
     private Transaction drawAdministration(int rowCount) {
