@@ -1,7 +1,5 @@
 package dev.slicerelay.capture;
 
-import java.util.stream.IntStream;
-
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -135,13 +133,9 @@ final class FeedCursor {
 
     /** Returns false if it stopped before a batch with an unreadable record. */
     private boolean applyBatches(Connection connection, List<Horizon> horizons) throws SQLException, IOException {
-        List<Horizon> bounds = IntStream.range(0, horizons.size())
-                .filter(index -> index % 16 == 0 || index == horizons.size() - 1)
-                .mapToObj(horizons::get)
-                .toList();
-        reader.readBatches(connection, bounds, new BitSet(), batch -> {
+        reader.readBatches(connection, horizons, new BitSet(), batch -> {
             cancellationCheck.run();
-            if (batch.unreadableTables().isEmpty() && batch.horizon().equals(bounds.get(bounds.indexOf(horizon) + 1))) {
+            if (batch.unreadableTables().isEmpty() && batch.horizon().getNumber() == horizon.getNumber() + 1) {
                 beginBatch(batch);
                 commitBatch(batch.horizon());
             }
