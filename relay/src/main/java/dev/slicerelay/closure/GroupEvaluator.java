@@ -72,7 +72,7 @@ final class GroupEvaluator {
         SetChanges group = new SetChanges(rows, oldSets, newSets);
         boolean hasParents = layer.getExternalOutputs().stream().anyMatch(Flow.ToParent.class::isInstance);
         long[] addresses = new long[rowCount];
-        workers.processRanges(rowCount, Math.clamp(rowCount / 8, 16, Prefetcher.GROUP_SIZE), (worker, start, end) -> {
+        workers.processRanges(rowCount, Prefetcher.GROUP_SIZE, (worker, start, end) -> {
             layer.updateSets(group, gains, start, end, worker);
             for (int index = start; index < end; index++) {
                 addresses[index] = layer.table.index.getAddress(rows[index]);

@@ -20,12 +20,6 @@ public final class ParallelTasks {
         void runTask(int threadIndex, int task);
     }
 
-    private static final long SPIN_NANOS = 500_000;
-    private static final AtomicInteger HELPER_COUNT = new AtomicInteger();
-    private static volatile @Nullable ParallelTasks latest;
-
-    private final AtomicInteger lastThreadIndex = new AtomicInteger();
-    private int threadLimit;
     private final int taskCount;
     private final TaskRunner runner;
     private final AtomicInteger nextTask = new AtomicInteger();
@@ -44,13 +38,9 @@ public final class ParallelTasks {
 
     static void runTasks(int taskCount, int threadCount, TaskRunner runner) {
         ParallelTasks tasks = new ParallelTasks(taskCount, runner);
-        tasks.threadLimit = Math.min(taskCount, threadCount);
-        if (tasks.threadLimit > 1) {
-            latest = tasks;
-            for (int index = 1 + HELPER_COUNT.get(); index < tasks.threadLimit; index++) {
-                HELPER_COUNT.incrementAndGet();
-                ForkJoinPool.commonPool().execute(ParallelTasks::runHelper);
-            }
+        for (int index = 1; index < Math.min(taskCount, threadCount); index++) {
+            int threadIndex = index;
+            ForkJoinPool.commonPool().execute(() -> tasks.runRemainingTasks(threadIndex));
         }
         tasks.runRemainingTasks(0);
         tasks.finishedTasks.acquireUninterruptibly(taskCount);
@@ -60,25 +50,6 @@ public final class ParallelTasks {
         if (tasks.failure.get() instanceof Error error) {
             throw error;
         }
-    }
-
-    /** Joins each step that starts within {@link #SPIN_NANOS} of the last. */
-    private static void runHelper() {
-        ParallelTasks joined = null;
-        long deadlineNanos = System.nanoTime() + SPIN_NANOS;
-        while (System.nanoTime() - deadlineNanos < 0) {
-            ParallelTasks tasks = latest;
-            if (tasks == null || tasks == joined) {
-                continue;
-            }
-            joined = tasks;
-            int threadIndex = tasks.lastThreadIndex.incrementAndGet();
-            if (threadIndex < tasks.threadLimit) {
-                tasks.runRemainingTasks(threadIndex);
-                deadlineNanos = System.nanoTime() + SPIN_NANOS;
-            }
-        }
-        HELPER_COUNT.decrementAndGet();
     }
 
     private void runRemainingTasks(int threadIndex) {

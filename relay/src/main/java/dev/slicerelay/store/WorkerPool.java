@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** Divides a step of a batch among threads, each with its own {@link Worker}. Only the writer thread calls it. */
 public final class WorkerPool {
     /** Waking a thread takes about as long as processing this many rows. */
-    private static final int MIN_ITEMS_PER_THREAD = 32;
+    private static final int MIN_ITEMS_PER_THREAD = 256;
 
     /** Processes the items with indexes in [start, end). */
     @FunctionalInterface
