@@ -1,18 +1,15 @@
 package dev.slicerelay.finvale;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import org.jspecify.annotations.Nullable;
-import java.util.Random;
-
 import dev.slicerelay.testkit.Database;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the transactions of the peak load. Thread-safe and lock-free, so that clients never wait for each other. */
 public final class TransactionMix {
@@ -38,7 +35,8 @@ public final class TransactionMix {
         this.dataset = dataset;
         lastOrderId = new AtomicLong(source.queryLong("SELECT max(id) FROM sales_order"));
         lastPaymentId = new AtomicLong(source.queryLong("SELECT max(id) FROM payment"));
-        random = new Random(dataset.getScale().createRandom("load", lastOrderId.get()).nextLong());
+        random = new Random(
+                dataset.getScale().createRandom("load", lastOrderId.get()).nextLong());
         listsByPopularity = dataset.getRegularLists().stream()
                 .sorted(Comparator.comparingInt(list -> -list.offices().size()))
                 .toList();
@@ -86,7 +84,8 @@ public final class TransactionMix {
         int percentile = random.nextInt(100);
         if (rowCount == 3) {
             long invoiceId = drawCustomerRows("invoice", customerId, 1)[0];
-            return Transaction.create("record_payment", rowCount, lastPaymentId.incrementAndGet(), invoiceId, customerId);
+            return Transaction.create(
+                    "record_payment", rowCount, lastPaymentId.incrementAndGet(), invoiceId, customerId);
         }
         if (percentile < 35) {
             return createOrder(customerId, rowCount);

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 final class DecodingPipeline {
     private static final int BLOCK_BYTES = 256 << 10;
     private static final int MAX_PENDING_BYTES = 8 * BLOCK_BYTES;
-    
 
     private final RecordDecoder decoder;
     private final JournalBatch batch;
@@ -39,10 +38,6 @@ final class DecodingPipeline {
             drainBlocks(MAX_PENDING_BYTES);
         }
     }
-
-    
-
-    
 
     void finishBatch() throws IOException {
         drainBlocks(0);

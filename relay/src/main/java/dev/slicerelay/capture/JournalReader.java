@@ -1,26 +1,22 @@
 package dev.slicerelay.capture;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-
-import java.util.ArrayList;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.source.Source;
 import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-
-import dev.slicerelay.model.Position;
-import dev.slicerelay.model.Schema;
-import dev.slicerelay.source.Source;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Queue;
 
 /** Reads batches of change records under one catalog state. Not thread-safe. */
 final class JournalReader {
@@ -126,13 +122,12 @@ final class JournalReader {
 
         Group readGroup() throws SQLException, IOException {
             int firstIndex = lastBatchIndex;
-            
+
             long groupBytes = 0;
             while (hasNextGroup() && groupBytes < MIN_GROUP_BYTES) {
                 JournalBatch batch = new JournalBatch(
-                        horizons.get(++lastBatchIndex),
-                        new NetChange(schema, spillDirectory, MEMORY_LIMIT),
-                        (BitSet) skippedTables.clone());
+                        horizons.get(++lastBatchIndex), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
+                                skippedTables.clone());
                 openBatches.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
                 while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {

@@ -1,7 +1,5 @@
 package dev.slicerelay.capture;
 
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
-
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -109,7 +107,7 @@ final class NetChange implements Closeable {
         List<TableBytes> oldKeys = new ArrayList<>();
         counts.object2IntEntrySet().fastForEach(entry -> {
             TableBytes row = entry.getKey();
-            
+
             if (entry.getIntValue() > 0) {
                 upsertedKeys.add(extractKey(row));
                 upsertedImages.add(row);

@@ -1,24 +1,24 @@
 package dev.slicerelay.capture;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.BitSet;
-import java.sql.Connection;
-import dev.slicerelay.testkit.Database;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import dev.slicerelay.model.Position;
-import dev.slicerelay.testkit.PostgresServer;
-import java.sql.SQLException;
-import dev.slicerelay.source.Source;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Reads of a backlog with many groups of batches, of which all but the first are read on another thread. */
 class JournalReaderTest {
@@ -60,7 +60,10 @@ class JournalReaderTest {
                             directory)
                     .readBatches(
                             connection,
-                            Horizons.readRange(connection, positions.getFirst().horizon() - 1, positions.getLast().horizon()),
+                            Horizons.readRange(
+                                    connection,
+                                    positions.getFirst().horizon() - 1,
+                                    positions.getLast().horizon()),
                             new BitSet(),
                             consumer);
         }
@@ -75,7 +78,9 @@ class JournalReaderTest {
             feed.assertCopies();
 
             List<RecordingSink.Commit> commits = feed.sink.getCommits();
-            assertThat(commits.subList(1, commits.size())).map(RecordingSink.Commit::position).isEqualTo(positions);
+            assertThat(commits.subList(1, commits.size()))
+                    .map(RecordingSink.Commit::position)
+                    .isEqualTo(positions);
             for (int version = 0; version <= BATCH_COUNT; version++) {
                 String values = "|" + version + "|" + "x".repeat(1500);
                 assertThat(commits.get(version).getRows("item"))
@@ -129,7 +134,9 @@ class JournalReaderTest {
             TestFeed.waitUntil(() -> feed.sink.getPosition().equals(positions.getLast()));
 
             List<RecordingSink.Commit> commits = feed.sink.getCommits();
-            assertThat(commits.subList(1, commits.size())).map(RecordingSink.Commit::position).isEqualTo(positions);
+            assertThat(commits.subList(1, commits.size()))
+                    .map(RecordingSink.Commit::position)
+                    .isEqualTo(positions);
             assertThat(feed.getRows("item")).hasSize(ROW_COUNT).allMatch(row -> row.contains("|" + BATCH_COUNT + "|"));
             assertThat(feed.sink.drainCopies()).isEmpty();
         }

@@ -1,22 +1,21 @@
 package dev.slicerelay.benchmark.scenario;
 
-import java.time.Duration;
-import dev.slicerelay.benchmark.measure.Observations;
-import dev.slicerelay.testkit.Polling;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.RelayHost;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
+import dev.slicerelay.benchmark.measure.Observations;
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.PriceList;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.Polling;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
