@@ -7,6 +7,7 @@ import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  */
 final class NameResolver {
     private static final String RERUN_INIT = "update the rules file and run \"slicerelay init\"";
+
+    /** Ends the binding key of a table that has taken the name of a bound one. */
+    private static final String REPLACEMENT_SUFFIX = " (replacement)";
 
     private final Catalog catalog;
     private final Bindings previous;
@@ -174,6 +178,10 @@ final class NameResolver {
             SourceColumn column =
                     table.findColumn(columnName).orElseThrow(() -> createStaleExclusionError(tableName, table));
             excluded.addColumn(table, column.id(), columnName.line());
+            current.tables()
+                    .computeIfAbsent(tableName.text() + REPLACEMENT_SUFFIX, _ -> BoundTable.createEmpty(table))
+                    .excludedColumns()
+                    .put(columnName.text(), List.of(column.id()));
         });
     }
 
@@ -211,6 +219,30 @@ final class NameResolver {
                                 + " was renamed to \"" + renamed.get().name() + "\"; add that name to exclude_columns");
             }
         }
+    }
+
+    /** Refuses to send a column that the same entry excluded until its table was renamed. */
+    void requireRenamedTablesExcluded(
+            RulesFile.Exclusion exclusion, ExcludedColumns excluded, Predicate<SourceTable> isReplicated) {
+        String oldName = exclusion.table().text();
+        Stream.of(oldName, oldName + REPLACEMENT_SUFFIX)
+                .flatMap(key -> findBinding(key).stream())
+                .forEach(binding -> {
+                    SourceTable table = catalog.getTable(binding.id());
+                    if (isReplicated.test(table)
+                            && exclusion.columns().stream()
+                                    .flatMap(name ->
+                                            binding.excludedColumns().getOrDefault(name.text(), List.of()).stream())
+                                    .anyMatch(columnId ->
+                                            table.findColumn(columnId).isPresent()
+                                                    && !excluded.containsColumn(table, columnId))) {
+                        throw new RulesException(
+                                exclusion.table().line(),
+                                "table \"" + oldName + "\" has excluded columns and was renamed to "
+                                        + table.getDisplayName() + ", so they must be listed under that name; "
+                                        + RERUN_INIT);
+                    }
+                });
     }
 
     /** Returns the previous binding of a table name, if its object id is still valid. */

@@ -59,6 +59,9 @@ public final class RulesCompiler {
         excluded = resolver.resolveExclusions(file.getExclusions());
         TableValidator validator = new TableValidator(catalog, excluded, ruleLines);
         builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator);
+        for (RulesFile.Exclusion exclusion : file.getExclusions()) {
+            resolver.requireRenamedTablesExcluded(exclusion, excluded, table -> builder.getTableIndex(table) >= 0);
+        }
         officeId = validator.getOfficeIdColumn(offices, file.getOfficesTable().line());
     }
 

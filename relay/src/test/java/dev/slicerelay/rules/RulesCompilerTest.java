@@ -162,6 +162,29 @@ final class RulesCompilerTest {
     }
 
     @Test
+    void refusesStaleExcludedTableNameAtInit() throws SQLException {
+        fixture.executeScript("ALTER TABLE product RENAME TO item; CREATE TABLE product (LIKE item)");
+
+        assertThatThrownBy(() -> RulesCompiler.rebind(
+                        fixture.getConnection(), RulesFixture.parseRules(RULES), installed.bindings()))
+                .hasMessageContainingAll("line 6", "renamed to item");
+    }
+
+    @Test
+    void refusesToSendExcludedColumnOfRenamedReplacement() throws SQLException {
+        recompileAfter("""
+        ALTER TABLE product RENAME TO old; CREATE TABLE product (LIKE old INCLUDING ALL);
+        ALTER TABLE invoice DROP CONSTRAINT invoice_code_fkey, ADD FOREIGN KEY (code) REFERENCES product
+        """);
+        Compilation rebound =
+                RulesCompiler.rebind(fixture.getConnection(), RulesFixture.parseRules(RULES), installed.bindings());
+
+        assertThat(rebound.definition().id()).isEqualTo(installed.definition().id());
+        assertThatThrownBy(() -> recompileAfter("ALTER TABLE product RENAME TO item"))
+                .hasMessageContainingAll("line 6", "renamed to item");
+    }
+
+    @Test
     void refusesInheritanceChildThatWouldSendExcludedColumn() throws SQLException {
         fixture.executeScript(
                 "CREATE TABLE food () INHERITS (product); CREATE TABLE fruit (PRIMARY KEY (code)) INHERITS (food)");
