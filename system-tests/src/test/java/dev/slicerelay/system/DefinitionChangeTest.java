@@ -70,19 +70,25 @@ final class DefinitionChangeTest {
     }
 
     @Test
-void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
-    fixture.startCluster(RULES, 2);
-    List<Integer> logLengths = fixture.getOffices().stream().map(office -> office.readLog().length()).toList();
-    fixture.applyChanges("ALTER TABLE price ADD note text", "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region");
-    for (int index = 0; index < logLengths.size(); index++) {
-        String log = fixture.getOffices().get(index).readLog().substring(logLengths.get(index));
-        assertThat(Pattern.compile("(?s)Relay (\\S+) ended the session.*?(?:connected to|Moving from) relay (\\S+)").matcher(log).results())
-                .hasSizeGreaterThanOrEqualTo(2)
-                .allSatisfy(match -> assertThat(match.group(2)).isEqualTo(match.group(1)));
+    void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
+        fixture.startCluster(RULES, 2);
+        List<Integer> logLengths = fixture.getOffices().stream()
+                .map(office -> office.readLog().length())
+                .toList();
+        fixture.applyChanges(
+                "ALTER TABLE price ADD note text", "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region");
+        for (int index = 0; index < logLengths.size(); index++) {
+            String log = fixture.getOffices().get(index).readLog().substring(logLengths.get(index));
+            assertThat(Pattern.compile("(?s)Relay (\\S+) ended the session.*?(?:connected to|Moving from) relay (\\S+)")
+                            .matcher(log)
+                            .results())
+                    .hasSizeGreaterThanOrEqualTo(2)
+                    .allSatisfy(match -> assertThat(match.group(2)).isEqualTo(match.group(1)));
+        }
     }
-}
 
-@Test void waitIncludesMigrationWithoutRowChange() {
+    @Test
+    void waitIncludesMigrationWithoutRowChange() {
         fixture.startCluster(RULES, 1);
 
         source.execute("ALTER TABLE account RENAME closed_on TO ended_on; ALTER TABLE counter RENAME TO a_counter");
@@ -96,9 +102,9 @@ void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
     }
 
     @Test
-void addedAndDroppedColumnsSendNoRows() {
-    fixture.startCluster(RULES, 1);
-    for (String script : List.of("ALTER TABLE price ADD note text", """
+    void addedAndDroppedColumnsSendNoRows() {
+        fixture.startCluster(RULES, 1);
+        for (String script : List.of("ALTER TABLE price ADD note text", """
             ALTER TABLE price ADD a bigint NOT NULL DEFAULT -9223372036854775808, ADD b boolean DEFAULT true,
                 ADD c numeric(15, 6) DEFAULT -123456789.000001, ADD d numeric(4, 2) DEFAULT 1, ADD e numeric DEFAULT 1.50,
                 ADD f real DEFAULT 0.1, ADD g float8 DEFAULT 0, ADD h text DEFAULT E'it''s \\\\ ), "?" {fn x} --\\né😀',
@@ -107,58 +113,63 @@ void addedAndDroppedColumnsSendNoRows() {
                 ADD p int[] DEFAULT '{{1,NULL},{2,3}}', ADD q text[] DEFAULT '{}', ADD r jsonb DEFAULT '{"a": 1.0}',
                 ADD s interval DEFAULT '-1 day 2 hours', ADD t money DEFAULT 1.5, ADD u bit(3) DEFAULT '101'
             """, "ALTER TABLE price DROP amount, DROP b")) {
-        source.execute(script);
-        fixture.awaitExactSlices(script);
+            source.execute(script);
+            fixture.awaitExactSlices(script);
+        }
+        assertThat(fixture.getOffices())
+                .allSatisfy(
+                        office -> assertThat(fixture.readDeliverySizes(office)).hasSize(1));
+        cluster.runCommand("verify").requireSuccess();
+        fixture.applyChanges(
+                "UPDATE price SET h = NULL, d = 2 WHERE id < 100",
+                "ALTER TABLE price ALTER d TYPE text, ALTER j DROP DEFAULT, ALTER j TYPE int USING id",
+                "ALTER TABLE price ADD v float8 DEFAULT '-0', ADD w float8 DEFAULT 5e-324, ADD x float8 DEFAULT random()");
+        cluster.runCommand("verify").requireSuccess();
     }
-    assertThat(fixture.getOffices()).allSatisfy(office -> assertThat(fixture.readDeliverySizes(office)).hasSize(1));
-    cluster.runCommand("verify").requireSuccess();
-    fixture.applyChanges(
-            "UPDATE price SET h = NULL, d = 2 WHERE id < 100",
-            "ALTER TABLE price ALTER d TYPE text, ALTER j DROP DEFAULT, ALTER j TYPE int USING id",
-            "ALTER TABLE price ADD v float8 DEFAULT '-0', ADD w float8 DEFAULT 5e-324, ADD x float8 DEFAULT random()");
-    cluster.runCommand("verify").requireSuccess();
-}
 
-@Test
-void darkOfficesGetInitialValuesThatRewriteRemovedFromCatalog() {
-    fixture.startCluster(RULES, 1);
-    fixture.stopOfflineOffices();
-    fixture.applyChanges(
-            "ALTER TABLE price ADD tier int DEFAULT 1; ALTER TABLE account ADD tier int DEFAULT 2",
-            "UPDATE account SET tier = NULL WHERE id < 9; DELETE FROM price WHERE id < 30",
-            "VACUUM FULL price");
-    fixture.catchUpOfflineOffices();
-}
+    @Test
+    void darkOfficesGetInitialValuesThatRewriteRemovedFromCatalog() {
+        fixture.startCluster(RULES, 1);
+        fixture.stopOfflineOffices();
+        fixture.applyChanges(
+                "ALTER TABLE price ADD tier int DEFAULT 1; ALTER TABLE account ADD tier int DEFAULT 2",
+                "UPDATE account SET tier = NULL WHERE id < 9; DELETE FROM price WHERE id < 30",
+                "VACUUM FULL price");
+        fixture.catchUpOfflineOffices();
+    }
 
-@Test
-void partitionedTableHasInitialValuesOfItsPartitions() {
-    source.execute("""
+    @Test
+    void partitionedTableHasInitialValuesOfItsPartitions() {
+        source.execute("""
             CREATE TABLE entry (id int PRIMARY KEY) PARTITION BY RANGE (id);
             CREATE TABLE entry_low PARTITION OF entry FOR VALUES FROM (0) TO (5);
             CREATE TABLE entry_high PARTITION OF entry DEFAULT;
             INSERT INTO entry SELECT generate_series(0, 9)
             """);
-    fixture.startCluster(RULES + "  - {table: entry, all_offices: true}\n", 1);
-    source.execute("ALTER TABLE entry ADD tier int DEFAULT 1; UPDATE entry SET tier = 2 WHERE id = 7");
-    fixture.awaitExactSlices("the new column");
-    assertThat(fixture.getOffices()).allSatisfy(office -> assertThat(fixture.readDeliverySizes(office)).hasSize(2).endsWith(1L));
-}
-
-@Test
-void localColumnsReceiveOrRefuseInitialValues() {
-    fixture.startCluster(RULES, 1);
-    for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
-        office.getDatabase().execute("ALTER TABLE price ADD tier integer");
-        office.getDatabase().execute("ALTER TABLE counter ADD tier integer CHECK (tier < 5)");
+        fixture.startCluster(RULES + "  - {table: entry, all_offices: true}\n", 1);
+        source.execute("ALTER TABLE entry ADD tier int DEFAULT 1; UPDATE entry SET tier = 2 WHERE id = 7");
+        fixture.awaitExactSlices("the new column");
+        assertThat(fixture.getOffices())
+                .allSatisfy(office ->
+                        assertThat(fixture.readDeliverySizes(office)).hasSize(2).endsWith(1L));
     }
-    fixture.applyChanges("ALTER TABLE price ADD tier int DEFAULT 1; UPDATE price SET tier = 2 WHERE id < 50");
-    source.execute("ALTER TABLE counter ADD tier int DEFAULT 9");
-    fixture.getBase().awaitExceptions("parked counter 1", "parked counter 1");
-    fixture.applyChanges("UPDATE counter SET tier = 3");
-    fixture.getBase().awaitExceptions();
-}
 
-@Test void parkedRowOfUnaffectedTableSurvivesMigrations() {
+    @Test
+    void localColumnsReceiveOrRefuseInitialValues() {
+        fixture.startCluster(RULES, 1);
+        for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
+            office.getDatabase().execute("ALTER TABLE price ADD tier integer");
+            office.getDatabase().execute("ALTER TABLE counter ADD tier integer CHECK (tier < 5)");
+        }
+        fixture.applyChanges("ALTER TABLE price ADD tier int DEFAULT 1; UPDATE price SET tier = 2 WHERE id < 50");
+        source.execute("ALTER TABLE counter ADD tier int DEFAULT 9");
+        fixture.getBase().awaitExceptions("parked counter 1", "parked counter 1");
+        fixture.applyChanges("UPDATE counter SET tier = 3");
+        fixture.getBase().awaitExceptions();
+    }
+
+    @Test
+    void parkedRowOfUnaffectedTableSurvivesMigrations() {
         fixture.startCluster(RULES, 1);
         Database office = fixture.getOffices().get(1).getDatabase();
         office.execute("ALTER TABLE counter ADD CONSTRAINT single CHECK (id = 1)");

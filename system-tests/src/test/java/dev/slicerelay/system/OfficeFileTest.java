@@ -46,6 +46,19 @@ class OfficeFileTest {
     }
 
     @Test
+    void runningOfficeReloadsDeletedFile() throws IOException {
+        fixture.allowWarning("was deleted while the office was running");
+        ShopSchema.install(fixture);
+        cluster.startRelay();
+        Database database = cluster.startOffice("1", DatabaseKind.SQLITE).getDatabase();
+        fixture.awaitExactSlices();
+
+        Files.delete(Path.of(database.getTarget()));
+
+        fixture.awaitExactSlices();
+    }
+
+    @Test
     void officeRefusesFileOfAnotherOffice() {
         DocumentSchema.installSchema(fixture);
         cluster.startRelay();

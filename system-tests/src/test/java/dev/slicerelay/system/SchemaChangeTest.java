@@ -104,7 +104,7 @@ final class SchemaChangeTest {
         INSERT INTO old_product SELECT id, 'old', NULL, weight FROM product
         """);
         String rules = RULES.replace("tables:", "tables:\n  old_product: {exclude_columns: [cost]}");
-fixture.startCluster(rules + "  - {table: old_product, all_offices: true, where: id < 10}\n", 1);
+        fixture.startCluster(rules + "  - {table: old_product, all_offices: true, where: id < 10}\n", 1);
         fixture.applyChanges("UPDATE product SET weight = -weight");
         assertThat(fixture.getOffices())
                 .allSatisfy(office -> assertThat(office.getDatabase().queryRows("SELECT code FROM product"))

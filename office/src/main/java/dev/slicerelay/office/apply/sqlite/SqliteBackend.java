@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteJDBCLoader;
 
@@ -39,6 +40,7 @@ public final class SqliteBackend implements Backend {
     private final LoadPermit permit = new LoadPermit();
     private final Path file;
     private final FileChannel lockChannel;
+    private @Nullable FileIdentity writtenFile;
 
     public SqliteBackend(Path path) {
         requireSafeDriver(SQLiteJDBCLoader.getVersion());
@@ -91,6 +93,11 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public Dialect openWriter() throws SQLException {
+        // SQLite would apply the previous file's WAL to any replacement that is not empty.
+        if (writtenFile != null && file.toFile().length() > 0) {
+            writtenFile.requireUnchanged();
+        }
+        writtenFile = null;
         String location = file.toUri().toString();
         try {
             SqlSession session = SqliteSessions.openSession(
@@ -103,8 +110,13 @@ public final class SqliteBackend implements Backend {
                     "PRAGMA wal_autocheckpoint = 0",
                     "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                     "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
+            writtenFile = FileIdentity.readIdentity(file);
             return new SqliteDialect(
-                    session, surrogates, permit, new WalCheckpointer(location, session, permit::isContended));
+                    session,
+                    surrogates,
+                    permit,
+                    new WalCheckpointer(location, session, permit::isContended),
+                    writtenFile);
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
@@ -117,7 +129,7 @@ public final class SqliteBackend implements Backend {
     public Dialect openReader() throws SQLException {
         SqlSession session = SqliteSessions.openSession(
                 file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
-        return new SqliteDialect(session, surrogates, new LoadPermit(), null);
+        return new SqliteDialect(session, surrogates, new LoadPermit(), null, FileIdentity.readIdentity(file));
     }
 
     @Override

@@ -45,6 +45,7 @@ final class SqliteDialect implements Dialect {
     private final SqliteRowStatements rowStatements;
     private final @Nullable WalCheckpointer checkpointer;
     private final LoadPermit permit;
+    private final FileIdentity file;
     private boolean temporaryDataInMemory;
     private boolean journalInMemory;
     private boolean hasStagingFile;
@@ -55,8 +56,14 @@ final class SqliteDialect implements Dialect {
 
     private record Trigger(String name, String definition) {}
 
-    SqliteDialect(SqlSession session, Surrogates surrogates, LoadPermit permit, @Nullable WalCheckpointer checkpointer)
+    SqliteDialect(
+            SqlSession session,
+            Surrogates surrogates,
+            LoadPermit permit,
+            @Nullable WalCheckpointer checkpointer,
+            FileIdentity file)
             throws SQLException {
+        this.file = file;
         this.permit = permit;
         this.session = session;
         this.checkpointer = checkpointer;
@@ -113,6 +120,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public boolean pollExternalWrites() throws SQLException {
+        file.requireUnchanged();
         long previous = dataVersion;
         dataVersion = prepareNative("PRAGMA data_version").queryLong(0);
         return dataVersion != previous;

@@ -13,6 +13,7 @@ import dev.slicerelay.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,21 @@ class SqliteOfficeTest {
     @AfterEach
     void closeOffice() throws SQLException {
         office.close();
+    }
+
+    @Test
+    void refusesFileThatWasReplacedWhileOpen(@TempDir Path directory) throws SQLException, IOException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        Path backup = directory.resolve("backup.db");
+        office.executeSql("VACUUM INTO '" + backup + "'");
+        byte[] content = Files.readAllBytes(backup);
+        Path file = Files.move(backup, Path.of(office.getTarget()), StandardCopyOption.REPLACE_EXISTING);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(office.getDatabase()::getReport)
+                    .hasMessageContaining("was replaced while the office was running");
+        }
+        assertThat(file).hasBinaryContent(content);
     }
 
     @ParameterizedTest

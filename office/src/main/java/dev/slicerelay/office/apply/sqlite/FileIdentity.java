@@ -1,0 +1,31 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** The file that a path named when a connection opened it. SQLite keeps writing to that file after its deletion. */
+record FileIdentity(Path path, @Nullable Object fileKey) {
+    static FileIdentity readIdentity(Path path) throws SQLException {
+        try {
+            return new FileIdentity(
+                    path, Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+        } catch (NoSuchFileException e) {
+            throw new SQLException(path + " was deleted while the office was running", e);
+        } catch (IOException e) {
+            throw new SQLException("cannot read the attributes of " + path + ": " + e, e);
+        }
+    }
+
+    void requireUnchanged() throws SQLException {
+        if (!equals(readIdentity(path))) {
+            throw new SQLException(
+                    path + " was replaced while the office was running; stop the office, delete the previous"
+                            + " database's -wal and -shm files, and start the office again");
+        }
+    }
+}
