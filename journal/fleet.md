@@ -56,10 +56,42 @@ The run of fb2371b verified 16 offices, and the others 55 or more.
   sorted the moved list once for each office.
 - **The tail decides.** The median gainer is durable after 10 to 12 s on eight machines, and after 6.5 to 6.8 s on 24, about half
   of the reassignment time or less.
-- **The worst uninvolved office is unexplained.** In the run of 0328d85, the delivery logs have seven gaps above 1.5 s near a large
+- **The worst uninvolved office was unexplained.** In the run of 0328d85, the delivery logs have seven gaps above 1.5 s near a large
   delivery, all on one machine. In each, the delivery itself took at most 0.1 s, so the time passed before its first message.
-  A reconnection is a candidate, but the offices' logs had no warning.
+  A reconnection is a candidate, but the offices' logs had no warning. The next section has the cause.
 - **A hundred offices returning at once** took 140 s at 8016c48, with six office machines and two relays, and 53 s at 0328d85, with
   eight and three.
 - **Verification** of a slice of 13 million rows did not end in reasonable time, because PostgreSQL scanned a whole index to find
   tuple ids. The oracle now sends batches of 100,000 with a low page cost: 0.03 s against 1.1 s for one such join.
+
+## The worst uninvolved office
+
+The guesses were CPU scheduling, page faults and checkpoints at the offices. So every machine sampled its CPU, memory and disk
+counters, and the retransmission counts in `/proc/net/tcp`, four times a second during three moves.
+
+All three guesses were wrong. Each gap began in the first 3 s of a move, while the relays sent its 2 GB. In those seconds the
+connections from one relay to the same machines were in retransmission timeouts, and the five delayed offices whose logs were
+read all used that relay. Linux lets a send buffer grow to 4 MiB, so 67 transfers overflowed a queue on the path. A live delivery is
+one packet, whose loss only a timeout repairs. Five offices found the relay silent and left it, which is logged, but not as a warning.
+
+`SO_SNDBUF` is now 192 KiB, which Linux doubles. One run each, in this order, on the same twelve machines:
+
+| | 2a448a6 | "Bound the bytes in flight on each office connection" |
+|---|---|---|
+| Samples of a relay's connection in a timeout | 108 | 2 |
+| Gaps above 1.5 s at uninvolved offices | 11 | 0 |
+| Offices that left a silent relay | 5 | 0 |
+| Worst uninvolved office's p99 | 1.0, 2.2, 1.5 s | 0.9, 1.1, 1.1 s |
+| Move | 26.1, 22.3, 31.5 s | 30.4, 21.5, 25.3 s |
+| First load of all offices | 191 s | 197 s |
+
+The cost is a ceiling for one connection, by calculation about 75 Mbit/s at a round trip of 40 ms. That is 450,000 rows/s, more
+than an office applies. A rate limit for the whole relay was not built, because it would need the network's capacity as a setting.
+
+The second run's p99 at peak was 361 ms against 200. The host took 33% of one office machine's CPU time in that interval, and 115 of
+the 117 gaps above 0.6 s were there.
+
+[full-data.md](full-data.md) has a second cause, in the relay's own queue.
+
+**The slowest machine decides a move.** The eight machines finished after 11 to 31 s. Each has 16 to 34 gainers, which commit in groups of
+eight, every 3 to 6 s depending on the processor. The slowest machine was 2 to 6% idle, so a better order of the same work cannot gain more.
