@@ -92,6 +92,9 @@ public interface Dialect extends AutoCloseable {
     /** Announces that the next transaction inserts many rows and migrates no table. It affects only speed. */
     default void prepareLoad() throws SQLException {}
 
+    /** Adapts the storage to a slice of about {@code rowCount} rows, before its first delivery. It affects only speed. */
+    default void prepareStorage(long rowCount) throws SQLException {}
+
     /** Makes the commit fail if the transaction, which has just begun, adds orphans while foreign keys are suspended. */
     default void scanForOrphansAtCommit() throws SQLException {}
 

@@ -118,6 +118,9 @@ final class DatabaseWriter implements AutoCloseable {
 
     void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
             throws SQLException {
+        if (storedSchema == null) {
+            runOrInvalidate(() -> dialect.prepareStorage(expectedRowCount));
+        }
         PendingChanges previous = pending;
         boolean sameSchema = schema.equals(storedSchema);
         PendingChanges next = sameSchema ? previous : new PendingChanges(schema);

@@ -38,6 +38,10 @@ final class SqliteDialect implements Dialect {
             Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
+    /** Larger pages shorten a load, and enlarge the writes of each live delivery (journal/page-size.md). */
+    private static final int LARGE_SLICE_PAGE_BYTES = 4096;
+
+    private static final long MIN_LARGE_SLICE_ROW_COUNT = 2_000_000;
     private static final int MERGED_ROWS_PER_LOOKUP = 8;
     private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
 
@@ -185,6 +189,42 @@ final class SqliteDialect implements Dialect {
             session.executeSql("PRAGMA temp_store = MEMORY");
             temporaryDataInMemory = true;
         }
+    }
+
+    /**
+     * Only a VACUUM outside WAL mode changes the page size. A file keeps its size if it has local tables, whose rowids might
+     * change, or if another connection has it open. After a failure, {@link SqliteBackend#openWriter} restores WAL mode.
+     */
+    @Override
+    public void prepareStorage(long rowCount) throws SQLException {
+        if (rowCount < MIN_LARGE_SLICE_ROW_COUNT
+                || session.queryLong("PRAGMA page_size") >= LARGE_SLICE_PAGE_BYTES
+                || hasLocalTables()) {
+            return;
+        }
+        try {
+            session.executeSql("PRAGMA journal_mode = DELETE");
+        } catch (SQLException e) {
+            if (e.getErrorCode() == SQLiteErrorCode.SQLITE_BUSY.code) {
+                return;
+            }
+            throw e;
+        }
+        session.executeSql("PRAGMA page_size = " + LARGE_SLICE_PAGE_BYTES);
+        session.executeSql("VACUUM");
+        // The statement commits only after its result row.
+        session.scanRows("PRAGMA journal_mode = WAL", _ -> {});
+        requireNonNull(checkpointer).readPageSize();
+        // Reopening the WAL changes data_version, which would request an audit.
+        long version = session.queryLong("PRAGMA data_version");
+        if (!hasLocalTables()) {
+            dataVersion = version;
+        }
+    }
+
+    /** Valid only before the first delivery, when no table is replicated. */
+    private boolean hasLocalTables() throws SQLException {
+        return session.hasRows("SELECT 1 FROM sqlite_schema WHERE tbl_name NOT GLOB ?", SqlText.OWN_PREFIX + "*");
     }
 
     @Override

@@ -35,7 +35,7 @@ public final class WalCheckpointer implements AutoCloseable {
     private final String location;
     private final SqlSession writer;
     private final BooleanSupplier isMachineContended;
-    private final long thresholdFrameCount;
+    private long thresholdFrameCount;
     private long frameCount;
     private long dueFrameCount;
     /** The size at which the writer waits for {@link #pass}. */
@@ -50,6 +50,11 @@ public final class WalCheckpointer implements AutoCloseable {
         this.isMachineContended = isMachineContended;
         this.location = location;
         this.writer = writer;
+        readPageSize();
+    }
+
+    /** Must follow a change of the page size. */
+    void readPageSize() throws SQLException {
         thresholdFrameCount = THRESHOLD_BYTES / writer.queryLong("PRAGMA page_size");
     }
 
