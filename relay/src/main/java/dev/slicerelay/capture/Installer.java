@@ -21,7 +21,8 @@ public final class Installer {
             "create-tables.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
-            "create-horizon-functions.sql");
+            "create-horizon-functions.sql",
+            "mark-objects.sql");
 
     private final Source source;
 
@@ -44,7 +45,7 @@ public final class Installer {
                 createSchema(connection);
             }
             for (String script : extraScripts) {
-                Sql.executeScript(connection, script);
+                Sql.executeScript(connection, script + ";\n" + Sql.getResource(Installer.class, "mark-objects.sql"));
             }
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
             // unavailable.
@@ -67,6 +68,13 @@ public final class Installer {
         try (Connection connection = openExclusiveConnection()) {
             if (!Installation.hasSchema(connection)) {
                 return false;
+            }
+            List<String> foreignObjects = Sql.queryRows(
+                    connection, Sql.getResource(Installer.class, "read-foreign-objects.sql"), row -> row.getString(1));
+            if (!foreignObjects.isEmpty()) {
+                throw new ConfigurationException(
+                        "removing the schema slicerelay would also drop objects that init did not create;"
+                                + " move or drop them first: " + String.join(", ", foreignObjects));
             }
             // Without rules, running relays stop instead of recreating the triggers.
             Sql.executeUpdate(connection, Sql.getResource(Installer.class, "clear-rules.sql"));

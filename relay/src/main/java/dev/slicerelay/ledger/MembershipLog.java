@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MembershipLog {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipLog.class);
+    private static final Pattern SEGMENT_NAME = Pattern.compile("\\d{16,}-\\p{XDigit}{16}\\.log");
 
     private final Path directory;
     private final long storeId;
@@ -46,7 +48,7 @@ final class MembershipLog {
     private long lastSegmentId;
     private Position position;
 
-    /** Opens the segments that lead up to {@code position} without a break, and deletes every other file. */
+    /** Opens the segments that lead up to {@code position} without a break, and deletes every other segment. */
     MembershipLog(Path directory, long storeId, Position position, LedgerOptions options) throws IOException {
         this.directory = directory;
         this.storeId = storeId;
@@ -55,7 +57,9 @@ final class MembershipLog {
         openAfterHorizon = position.horizon();
         Set<Path> unusedFiles;
         try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
-            unusedFiles = files.collect(Collectors.toCollection(TreeSet::new));
+            unusedFiles = files.filter(file ->
+                            SEGMENT_NAME.matcher(file.getFileName().toString()).matches())
+                    .collect(Collectors.toCollection(TreeSet::new));
         }
         Map<Long, MembershipSegment> candidates = readSegments(unusedFiles, storeId);
         MembershipSegment segment = candidates.values().stream()

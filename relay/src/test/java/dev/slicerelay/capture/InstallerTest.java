@@ -60,6 +60,25 @@ class InstallerTest {
     }
 
     @Test
+    void refusesToUninstallObjectsThatInitDidNotCreate() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("tax"));
+        database.execute(
+                "CREATE TABLE slicerelay.note AS SELECT 1 AS id; CREATE VIEW latest AS SELECT max(number) FROM slicerelay.horizon");
+        TestFeed.installRules(database, TestFeed.formatRules("tax"));
+        long objectCount = database.queryLong(OBJECT_COUNT);
+        try (Source source = Source.open(database.jdbcUrl())) {
+            assertThatThrownBy(new Installer(source)::uninstall)
+                    .hasMessageContainingAll("table slicerelay.note", "view public.latest");
+            assertThat(database.queryLong(OBJECT_COUNT)).isEqualTo(objectCount);
+
+            database.execute(
+                    "ALTER TABLE slicerelay.note SET SCHEMA public; DROP VIEW latest; SELECT slicerelay.define_trigger_functions(1)");
+
+            assertThat(new Installer(source).uninstall()).isTrue();
+        }
+    }
+
+    @Test
     void changesRulesOnlineAndUninstalls() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("tax"));
         try (TestFeed feed = TestFeed.start(database)) {
