@@ -77,8 +77,7 @@ public final class PostgresText {
             if (column.initialValue() == null) {
                 writer.addNull();
             } else {
-                byte[] text = column.initialValue().getBytes(UTF_8);
-                parseValue(column, text, 0, text.length, writer);
+                parseValue(column, column.initialValue(), writer);
             }
         }
         return new RowReader(columns).wrap(writer.finishRow());

@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
+
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
@@ -62,10 +64,6 @@ final class ConnectionLoop {
         this.tokenFile = tokenFile;
         this.session = session;
         candidates = new ArrayDeque<>(this.relays);
-    }
-
-    static long getMonotonicMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     /** Runs until the stop signal. Throws {@link RejectedException} if the token is not valid. */

@@ -134,7 +134,7 @@ public final class Office implements AutoCloseable {
                 database,
                 new Spool(spoolDirectory, SPOOL_MEMORY_BYTES),
                 new OfficeSession.Environment(
-                        ConnectionLoop::getMonotonicMillis,
+                        MonotonicClock::getMonotonicMillis,
                         InstantSource.system(),
                         inspectionExecutor,
                         Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start),

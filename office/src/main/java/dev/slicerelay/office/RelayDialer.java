@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
+
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
@@ -47,12 +49,12 @@ final class RelayDialer implements FailoverPolicy.Prober {
     public Future<Optional<Endpoint>> findReadyRelay(
             List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
         int timeoutMillis = computeTimeout(failedAttemptCount);
-        long startMillis = ConnectionLoop.getMonotonicMillis();
+        long startMillis = getMonotonicMillis();
         Function<Endpoint, Optional<RelayConnection>> attempt = relay -> {
             // The attempt on sticky follows a successful one, which shows how long a live relay takes.
             int attemptMillis = relay.equals(sticky)
                     ? Math.clamp(
-                            STICKY_TIMEOUT_FACTOR * (ConnectionLoop.getMonotonicMillis() - startMillis),
+                            STICKY_TIMEOUT_FACTOR * (getMonotonicMillis() - startMillis),
                             INITIAL_TIMEOUT_MILLIS,
                             timeoutMillis)
                     : timeoutMillis;

@@ -1,5 +1,7 @@
 package dev.slicerelay.office;
 
+import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
+
 import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
 import java.io.IOException;
@@ -46,7 +48,7 @@ final class SocketLink implements RelayLink, AutoCloseable {
         if (stopped) {
             return;
         } else if (isAck && !queuedSinceAck && heartbeatCountSinceAck <= MAX_UNCONFIRMED_HEARTBEAT_COUNT) {
-            lastWriteMillis = ConnectionLoop.getMonotonicMillis();
+            lastWriteMillis = getMonotonicMillis();
             writeMessage(message);
         } else {
             queue.add(message);
@@ -112,7 +114,7 @@ final class SocketLink implements RelayLink, AutoCloseable {
     /** Returns the next message, a heartbeat if none arrives in time, or null once stopped. */
     private synchronized @Nullable Message takeMessage() throws InterruptedException {
         while (queue.isEmpty() && !stopped) {
-            long waitMillis = lastWriteMillis + Message.Heartbeat.INTERVAL_MILLIS - ConnectionLoop.getMonotonicMillis();
+            long waitMillis = lastWriteMillis + Message.Heartbeat.INTERVAL_MILLIS - getMonotonicMillis();
             if (waitMillis <= 0) {
                 heartbeatCountSinceAck++;
                 queue.add(new Message.Heartbeat(true));
@@ -124,7 +126,7 @@ final class SocketLink implements RelayLink, AutoCloseable {
             return null;
         }
         notifyAll();
-        lastWriteMillis = ConnectionLoop.getMonotonicMillis();
+        lastWriteMillis = getMonotonicMillis();
         return queue.remove();
     }
 }

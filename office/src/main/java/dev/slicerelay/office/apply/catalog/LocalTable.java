@@ -85,6 +85,15 @@ public record LocalTable(
                 .toList();
     }
 
+    /** Statements on a table include its children, so an audit would delete their local rows. */
+    public void requireNoInheritanceChild() {
+        if (!inheritanceChild.isEmpty()) {
+            throw new OfficeDatabaseException("deliveries to table " + name
+                    + " would change the rows of a table that inherits from it; run ALTER TABLE "
+                    + inheritanceChild + " NO INHERIT " + name.toSql());
+        }
+    }
+
     public List<String> getPrimaryKey() {
         return indexes.stream()
                 .filter(LocalIndex::primary)

@@ -6,31 +6,24 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
-import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes the office database match a schema, inside one transaction: {@link #prepareTables} before the rows are written,
@@ -39,7 +32,6 @@ import org.slf4j.LoggerFactory;
  * <p>A new table gets its indexes and foreign keys after its rows, which is much faster than maintaining them.
  */
 public final class Migration {
-    private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -94,7 +86,7 @@ public final class Migration {
             if (mapping == null) {
                 createdTables.set(table);
             } else {
-                requireNoInheritanceChild(mapping.local());
+                mapping.local().requireNoInheritanceChild();
                 requireColumns(mapping);
                 mappings.add(mapping);
             }
@@ -108,17 +100,7 @@ public final class Migration {
             statements.prepareRetype();
         }
         if (stored != null && !stored.equals(schema)) {
-            List<LocalTable> storedTables = findLocalTables(catalog, stored.tables());
-            List<LocalTable> removedTables = findLocalTables(catalog, schemaMapping.listRemovedTables());
-            statements.lockTables(listAlteredTables(catalog, storedTables, removedTables, mappings));
-            objects.dropObsoleteObjects(storedTables);
-            for (Table table : schemaMapping.listRemovedTables().reversed()) {
-                LocalTable local = catalog.findTable(dialect.getTableName(table));
-                if (local != null) {
-                    removeTable(table, local);
-                }
-            }
-            renameTables(mappings);
+            new TableSetMigration(dialect, objects).migrateTables(catalog, stored, schemaMapping, mappings);
         }
         for (TableMapping mapping : mappings) {
             if (mapping.previous() != null) {
@@ -250,40 +232,6 @@ public final class Migration {
         }
     }
 
-    /** Statements on a table include its children, so an audit would delete their local rows. */
-    private static void requireNoInheritanceChild(LocalTable table) {
-        if (!table.inheritanceChild().isEmpty()) {
-            throw new OfficeDatabaseException("deliveries to table " + table.name()
-                    + " would change the rows of a table that inherits from it; run ALTER TABLE "
-                    + table.inheritanceChild() + " NO INHERIT " + table.name().toSql());
-        }
-    }
-
-    /** Dropping or reloading a table drops its foreign keys, which alters the tables at their other ends too. */
-    private Set<TableName> listAlteredTables(
-            LocalCatalog catalog,
-            List<LocalTable> storedTables,
-            List<LocalTable> removedTables,
-            List<TableMapping> mappings) {
-        Set<TableName> tables = objects.listTablesWithObsoleteObjects(catalog, storedTables);
-        if (discardedValues) {
-            storedTables.forEach(table -> tables.add(table.name()));
-        }
-        mappings.stream()
-                .filter(TableMapping::isAltered)
-                .forEach(mapping -> tables.add(mapping.local().name()));
-        Stream.concat(
-                        removedTables.stream(),
-                        mappings.stream().filter(TableMapping::isRetyped).map(TableMapping::local))
-                .map(LocalTable::name)
-                .forEach(name -> {
-                    tables.add(name);
-                    catalog.getForeignKeysFrom(name).forEach(key -> tables.add(key.parent()));
-                    catalog.getForeignKeysTo(name).forEach(key -> tables.add(key.child()));
-                });
-        return tables;
-    }
-
     private void requireDistinctNames(LocalCatalog catalog) {
         List<TableName> names =
                 schema.tables().stream().map(dialect::getTableName).toList();
@@ -295,62 +243,6 @@ public final class Migration {
                             + "; rename one at the source, or use PostgreSQL for this office");
                 }
             }
-        }
-    }
-
-    private List<LocalTable> findLocalTables(LocalCatalog catalog, List<Table> tables) {
-        return tables.stream()
-                .map(table -> catalog.findTable(dialect.getTableName(table)))
-                .filter(Objects::nonNull)
-                .toList();
-    }
-
-    /**
-     * A table that the user made or extended, or that local objects need, stays with the rows that local data needs. The
-     * source may only be replacing the foreign key that reaches it.
-     */
-    private void removeTable(Table previous, LocalTable table) throws SQLException {
-        List<String> localColumns = table.listLocalColumns(previous);
-        requireNoInheritanceChild(table);
-        String name = table.name().toSql();
-        List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
-                .filter(key -> !key.child().equals(table.name()))
-                .toList();
-        if (table.managed()
-                && keys.isEmpty()
-                && table.columns().size() <= previous.columns().size()
-                && !statements.hasLocalObjects(table.name())
-                && dialect.runInSavepoint(() -> session.executeSql("DROP TABLE " + name)) == null) {
-            return;
-        }
-        objects.markReplicated(table);
-        session.executeSql("DELETE FROM " + name + " AS p WHERE true"
-                + SqlText.joinEach(
-                        keys,
-                        "",
-                        key -> " AND NOT EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE "
-                                + key.formatJoin("c") + ")")
-                + SqlText.joinEach(localColumns, "", column -> " AND p." + SqlText.quoteName(column) + " IS NULL"));
-        LOG.warn(
-                "Table {} is no longer replicated. It remains as a local table with the rows that have local values or children",
-                table.name());
-    }
-
-    /** Renames through temporary names, since tables may have swapped theirs. */
-    private void renameTables(List<TableMapping> mappings) throws SQLException {
-        Map<TableName, TableName> newNames = new LinkedHashMap<>();
-        for (TableMapping mapping : mappings) {
-            TableName name = dialect.getTableName(mapping.table());
-            if (mapping.previous() != null
-                    && !dialect.getTableName(mapping.previous()).equals(name)) {
-                TableName temporary =
-                        new TableName(mapping.local().name().namespace(), SqlText.OWN_PREFIX + newNames.size());
-                statements.renameTable(mapping.local().name(), temporary);
-                newNames.put(temporary, name);
-            }
-        }
-        for (Map.Entry<TableName, TableName> rename : newNames.entrySet()) {
-            statements.renameTable(rename.getKey(), rename.getValue());
         }
     }
 }

@@ -21,10 +21,8 @@ import java.nio.charset.Charset;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConnection;
@@ -34,19 +32,18 @@ import org.sqlite.SQLiteException;
 /** Transactions and errors of a SQLite office database. */
 final class SqliteDialect implements Dialect {
     static final Comparator<String> NAME_ORDER = Comparator.comparing(Statements::foldAsciiCase);
-    private static final Pattern TRIGGER_ROLLBACK =
-            Pattern.compile("(?i)\\b(RAISE\\s*\\(\\s*|(?:INSERT|UPDATE)\\s+OR\\s+)ROLLBACK\\b");
     private static final Pattern DRIVER_MESSAGE = Pattern.compile("(?s)^\\[SQLITE_\\w+] [^(]*\\((.*)\\)$");
 
     /** Larger pages shorten a load, and enlarge the writes of each live delivery (journal/page-size.md). */
     private static final int LARGE_SLICE_PAGE_BYTES = 4096;
 
     private static final long MIN_LARGE_SLICE_ROW_COUNT = 2_000_000;
-    private static final int MERGED_ROWS_PER_LOOKUP = 8;
     private static final long MAX_MEMORY_JOURNAL_FILE_BYTES = 128L * 1024 * 1024;
 
     private final SqlSession session;
     private final SqliteRowStatements rowStatements;
+    private final OrphanScanner orphans;
+    private final RollbackTriggers rollbackTriggers;
     private final @Nullable WalCheckpointer checkpointer;
     private final LoadPermit permit;
     private final FileIdentity file;
@@ -56,9 +53,6 @@ final class SqliteDialect implements Dialect {
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
-    private List<Trigger> triggersToRestore = List.of();
-
-    private record Trigger(String name, String definition) {}
 
     SqliteDialect(
             SqlSession session,
@@ -71,6 +65,8 @@ final class SqliteDialect implements Dialect {
         this.permit = permit;
         this.session = session;
         this.checkpointer = checkpointer;
+        orphans = new OrphanScanner(session);
+        rollbackTriggers = new RollbackTriggers(session);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
         rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), permit);
@@ -140,42 +136,15 @@ final class SqliteDialect implements Dialect {
         return true;
     }
 
-    /**
-     * A merge of the two indexes eliminates the values that are identical at both ends. Only the others are looked up, with
-     * the parent's affinity and collation as in SQLite's own check. The LIMIT keeps the ORDER BY that selects the merge.
-     * The merge reads the whole parent, so all values of a much smaller child are looked up.
-     */
     @Override
     public boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
-        List<String> columns =
-                key.childColumns().stream().map(SqlText::quoteName).toList();
-        long childCount =
-                session.queryLong("SELECT count(*) FROM " + key.child().toSql());
-        boolean merges = session.queryList(
-                        "SELECT 1 FROM " + key.parent().toSql() + " LIMIT 1 OFFSET ?",
-                        _ -> true,
-                        childCount * MERGED_ROWS_PER_LOOKUP)
-                .isEmpty();
-        return session.hasRows("SELECT 1 FROM (SELECT "
-                + SqlText.joinEach(columns, ", ", column -> column + " COLLATE BINARY AS " + column)
-                + " FROM " + key.child().toSql() + " WHERE "
-                + SqlText.joinEach(columns, " AND ", column -> column + " NOTNULL")
-                + (merges
-                        ? " EXCEPT SELECT " + SqlText.quoteNames(key.parentColumns()) + " FROM "
-                                + key.parent().toSql()
-                        : "")
-                + " ORDER BY " + String.join(", ", columns) + " LIMIT -1) c WHERE NOT EXISTS (SELECT 1 FROM "
-                + key.parent().toSql() + " p WHERE " + key.formatJoin("+c") + ")");
+        return orphans.hasOrphan(key);
     }
 
     /** The statements of a trigger may depend on foreign key actions. */
     @Override
     public boolean allowsBulkMode() throws SQLException {
         return !session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'trigger'");
-    }
-
-    private long countOrphans(TableName table) throws SQLException {
-        return session.queryLong("SELECT count(*) FROM pragma_foreign_key_check(?)", table.name());
     }
 
     /**
@@ -235,7 +204,7 @@ final class SqliteDialect implements Dialect {
             session.executeSql("PRAGMA foreign_keys = " + !suspendForeignKeys);
             enforcingForeignKeys = !suspendForeignKeys;
         }
-        triggersToRestore = List.of();
+        rollbackTriggers.beginTransaction();
         rowStatements.setAlwaysAborting(false);
         maxOrphanCount = OptionalLong.empty();
         if (hasStagingFile) {
@@ -275,11 +244,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void scanForOrphansAtCommit() throws SQLException {
-        maxOrphanCount = OptionalLong.of(countAllOrphans());
-    }
-
-    private long countAllOrphans() throws SQLException {
-        return session.queryLong("SELECT count(*) FROM pragma_foreign_key_check");
+        maxOrphanCount = OptionalLong.of(orphans.countAllOrphans());
     }
 
     @Override
@@ -287,51 +252,30 @@ final class SqliteDialect implements Dialect {
         session.executeSql("PRAGMA defer_foreign_keys = ON");
     }
 
-    /**
-     * RAISE(ROLLBACK) ends the transaction, so n refusals would cost n restarts. Until the commit, such triggers are
-     * replaced by copies that raise ABORT; no other connection can see the copies.
-     */
     @Override
     public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
-        List<Trigger> triggers = session.queryList(
-                "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' ORDER BY rowid",
-                result -> new Trigger(result.getString(1), result.getString(2)));
-        if (triggers.stream()
-                .anyMatch(trigger ->
-                        TRIGGER_ROLLBACK.matcher(trigger.definition()).find())) {
-            recreateTriggers(
-                    triggers, definition -> TRIGGER_ROLLBACK.matcher(definition).replaceAll("$1ABORT"));
-            triggersToRestore = triggers;
-        }
+        rollbackTriggers.replaceTriggers();
         rowStatements.setAlwaysAborting(
                 session.hasRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND sql LIKE '%CONFLICT%ROLLBACK%'"));
         Map<TableName, Long> initialCounts = new HashMap<>();
         for (TableName table : schema.getTablesWithUncheckedKeys()) {
-            initialCounts.put(table, countOrphans(table));
+            initialCounts.put(table, orphans.countOrphans(table));
         }
         return () -> {
             for (Map.Entry<TableName, Long> initial : initialCounts.entrySet()) {
-                if (countOrphans(initial.getKey()) > initial.getValue()) {
+                if (orphans.countOrphans(initial.getKey()) > initial.getValue()) {
                     throw RejectedWriteException.forOrphan(initial.getKey());
                 }
             }
         };
     }
 
-    /** Recreates every trigger, because the order of creation is the order of firing. */
-    private void recreateTriggers(List<Trigger> triggers, UnaryOperator<String> edit) throws SQLException {
-        for (Trigger trigger : triggers) {
-            session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.name()));
-            session.executeSql(edit.apply(trigger.definition()));
-        }
-    }
-
     @Override
     public void commitTransaction() throws SQLException {
-        if (maxOrphanCount.isPresent() && countAllOrphans() > maxOrphanCount.getAsLong()) {
+        if (maxOrphanCount.isPresent() && orphans.countAllOrphans() > maxOrphanCount.getAsLong()) {
             throw new RejectedWriteException("FOREIGN KEY constraint failed");
         }
-        recreateTriggers(triggersToRestore, UnaryOperator.identity());
+        rollbackTriggers.restoreTriggers();
         permit.releasePermit();
         session.executeUpdate("COMMIT");
         requireNonNull(checkpointer).startPassIfDue();

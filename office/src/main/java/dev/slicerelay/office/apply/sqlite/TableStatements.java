@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -133,7 +132,7 @@ final class TableStatements {
     }
 
     private String quoteColumn(int column) {
-        return Statements.quoteIdentifier(table.columns().get(column).name());
+        return SqlText.quoteName(table.columns().get(column).name());
     }
 
     private static String formatTuple(int parameterCount) {
