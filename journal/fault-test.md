@@ -38,7 +38,7 @@ Four earlier runs had 403 faults, 9,505 states, none wrong, and a slowest conver
 | Planted bug | Wrong states |
 |---|---|
 | Sequence cursor | 347 of 353 |
-| Skipped take-back | 439 of 452 |
+| Skipped delete | 439 of 452 |
 | Split delivery | 90 of 573 |
 
 After the last fix (5dfdbd4), each of the five scenarios ran twice with `--faults 110`. All ten runs passed: 1,424 faults, 149 schema and rule changes, 25,371 states, none wrong, and a slowest convergence of 24.8 s.

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * of the retry. Owned by the capture thread.
  */
 final class FeedFailureReporter {
-    private static final Logger LOG = LoggerFactory.getLogger(ChangeFeed.class);
+    private static final Logger LOG = LoggerFactory.getLogger(FeedFailureReporter.class);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
     private static final Duration BLOCKED_DELAY = Duration.ofSeconds(1);
     private static final int MAX_FAILURE_DELAY_SECONDS = 15;
