@@ -98,6 +98,7 @@ public final class SqliteBackend implements Backend {
             writtenFile.requireUnchanged();
         }
         writtenFile = null;
+        deleteObsoleteWalIndex();
         String location = file.toUri().toString();
         try {
             SqlSession session = SqliteSessions.openSession(
@@ -122,6 +123,17 @@ public final class SqliteBackend implements Backend {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
             }
             throw e;
+        }
+    }
+
+    /** SQLite deletes the WAL of a deleted database, but would share its index with the connections that remain open to it. */
+    private void deleteObsoleteWalIndex() throws SQLException {
+        try {
+            if (Files.notExists(file)) {
+                Files.deleteIfExists(Path.of(file + "-shm"));
+            }
+        } catch (IOException e) {
+            throw new SQLException("cannot delete " + file + "-shm: " + e, e);
         }
     }
 

@@ -37,6 +37,18 @@ class SqliteOfficeTest {
     }
 
     @Test
+    void sharesNoWalIndexWithConnectionToDeletedFile() throws SQLException, IOException {
+        office.deliverChanges("+product|1|a|Apple|null");
+        assertThat(office.queryRows("SELECT name FROM product")).containsExactly("Apple");
+        Files.delete(Path.of(office.getTarget()));
+        assertThatThrownBy(office.getDatabase()::getReport).hasMessageContaining("was deleted");
+
+        assertThat(office.reconcileRows("product|2|b|Bean|null")).isEqualTo(1);
+
+        assertThat(office.queryRows("SELECT name FROM product")).containsExactly("Apple");
+    }
+
+    @Test
     void refusesFileThatWasReplacedWhileOpen(@TempDir Path directory) throws SQLException, IOException {
         office.deliverChanges("+product|1|a|Apple|null");
         Path backup = directory.resolve("backup.db");
