@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import java.util.Map;
+
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
@@ -251,6 +253,11 @@ public final class Mirror implements Slices, AutoCloseable {
     @Override
     public int findOfficeSlot(String officeId) {
         return offices.findSlot(officeId);
+    }
+
+    @Override
+    public Map<String, Integer> getOfficeSlots() {
+        return offices.getSlots();
     }
 
     @Override

@@ -53,6 +53,10 @@ final class OfficeDirectory {
         return committedSlotsById.getOrDefault(officeId, Slices.NOT_FOUND);
     }
 
+    Map<String, Integer> getSlots() {
+        return committedSlotsById;
+    }
+
     int countOffices() {
         return committedSlotsById.size();
     }

@@ -1,5 +1,7 @@
 package dev.slicerelay.closure;
 
+import java.util.Map;
+
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
@@ -42,6 +44,9 @@ public interface Slices {
      * has no such row. An id keeps its slot for the life of the store.
      */
     int findOfficeSlot(String officeId);
+
+    /** Returns the result of {@link #findOfficeSlot} for each office. */
+    Map<String, Integer> getOfficeSlots();
 
     int countOffices();
 

@@ -260,7 +260,8 @@ final class DeliveryLoop {
                 changes.close();
             }
             phase = Phase.CATCHING_UP;
-            planOnWorker(runtime.planningExecutor(), () -> planner.planCatchUp(from, fromHorizon));
+            Position start = cursor;
+planOnWorker(runtime.planningExecutor(), () -> planner.planCatchUp(from, start));
             return;
         }
         phase = Phase.LIVE;

@@ -43,7 +43,7 @@ final class DeliveryPlanner {
 
     /** Compares {@code tableSets} and the tables that the ledger cannot catch up from {@code from}, or all tables if that is none. */
     Work createPartialReconciliation(Position from, BitSet... tableSets) {
-        BitSet tables = generation.ledger().findTablesToCompare(from.horizon());
+        BitSet tables = generation.ledger().findTablesToCompare(from);
         Arrays.stream(tableSets).forEach(tables::or);
         return createReconciliation(from, tables);
     }
@@ -69,9 +69,8 @@ final class DeliveryPlanner {
         }
     }
 
-    /** Plans the changes after {@code fromHorizon}, or a reconciliation if the ledger no longer has them. */
-    Work planCatchUp(Position from, long fromHorizon) {
-        Plan plan = generation.ledger().planCatchUp(officeId, fromHorizon, false);
+    /** Plans the changes after {@code cursor}, or a reconciliation if the ledger no longer has them. */
+    Work planCatchUp(Position from, Position cursor) { Plan plan = generation.ledger().planCatchUp(officeId, cursor, false);
         return plan == null
                 ? createPartialReconciliation(from)
                 : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);

@@ -78,7 +78,7 @@ final class Reconciliation implements AutoCloseable {
     Plan processAnswer(byte[] answer) {
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
-            if (isPartial() && !generation.ledger().writeChanges(view, from.horizon(), comparedTables, builder)) {
+            if (isPartial() && !generation.ledger().writeChanges(view, from, comparedTables, builder)) {
                 close();
                 view = null;
                 builder = generation.ledger().createPlanBuilder();

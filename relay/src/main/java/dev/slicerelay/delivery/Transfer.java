@@ -118,7 +118,7 @@ final class Transfer implements AutoCloseable {
 
     /** Appends the changes since the last plan, or returns false if the ledger cannot give them. */
     boolean appendCatchUp() {
-        Plan plan = generation.ledger().planCatchUp(officeId, getTarget().horizon(), true);
+        Plan plan = generation.ledger().planCatchUp(officeId, getTarget(), true);
         if (plan == null) {
             return false;
         }

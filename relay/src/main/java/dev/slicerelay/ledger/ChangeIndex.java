@@ -51,7 +51,9 @@ final class ChangeIndex {
         ParallelTasks.runTasks(Math.ceilDiv(blockCount, BLOCKS_PER_TASK), task -> indexBlocks(task * BLOCKS_PER_TASK));
     }
 
-    long computeByteCount() {
+    ChangeSet getChanges() { return changes; }
+
+long computeByteCount() {
         return Long.BYTES
                 * (blockOffices.length
                         + Arrays.stream(blockMasks)

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private static final int MAX_UNRECORDED_BATCH_COUNT = 2000;
 
+/** How long a {@link RebuildDifference} is kept, as a multiple of {@link LedgerOptions#windowRetention}. */
+private static final int REBUILD_RETENTION_FACTOR = 4;
+
     private final Slices slices;
 
     private final Lock readLock;
@@ -58,6 +61,8 @@ public final class Ledger {
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
 
     private int unrecordedBatchCount;
+private volatile RebuildDifference rebuildDifference = RebuildDifference.NONE;
+private long rebuildNanos;
 
     /** Empty until a comparison needs it, and again after {@link LedgerOptions#windowRetention}. */
     private final AtomicReference<Optional<SharedScan>> sharedScan = new AtomicReference<>(Optional.empty());
@@ -97,6 +102,8 @@ public final class Ledger {
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
+rebuildDifference = predecessor.rebuildDifference;
+rebuildNanos = predecessor.rebuildNanos;
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -123,7 +130,26 @@ public final class Ledger {
         return new Ledger(this, nextSchema);
     }
 
-    /** Waits until the log has the events of every published batch. */
+    /** Returns the summary for {@link #continueFrom}, which the caller closes. The capture thread calls it between batches. */
+public StoreSummary summarizeStore() {
+StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
+try {
+summary.writeBatches(slices, window, lastConversionHorizon);
+summary.writeRows(slices);
+return summary;
+} catch (RuntimeException e) {
+summary.close();
+throw e;
+}
+}
+
+/** Lets offices continue from the positions of the previous store. The capture thread calls it before the first batch. */
+public void continueFrom(StoreSummary previous) {
+rebuildDifference = new StoreComparison(previous, slices).computeDifference(getHead().horizon());
+rebuildNanos = options.nanoClock().getAsLong();
+}
+
+/** Waits until the log has the events of every published batch. */
     public void awaitLog() {
         recorded.join();
     }
@@ -154,7 +180,10 @@ public final class Ledger {
         BatchWindow.Bounds bounds = window.evictBatches(nowNanos);
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
-        releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
+        if (nowNanos - rebuildNanos > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
+rebuildDifference = RebuildDifference.NONE;
+}
+releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 
     /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
@@ -171,11 +200,13 @@ public final class Ledger {
         return schema;
     }
 
-    /** Returns the tables in which only a comparison finds the difference for an office at {@code horizon}. */
-    public BitSet findTablesToCompare(long horizon) {
-        BitSet tables = new BitSet();
+    /** Returns the tables in which only a comparison finds the difference for an office at {@code position}. */ public BitSet findTablesToCompare(Position position) {
+RebuildDifference rebuild = rebuildDifference;
+boolean crossesRebuild = rebuild.positions().contains(position);
+long horizon = crossesRebuild ? rebuild.buildHorizon() : position.horizon();
+BitSet tables = crossesRebuild ? rebuild.findUnknownTables(schema.tables().size()) : new BitSet();
         for (int table = 0; table < layoutHorizons.size(); table++) {
-            tables.set(table, horizon < layoutHorizons.get(table).comparison());
+            if (horizon < layoutHorizons.get(table).comparison()) { tables.set(table); }
         }
         return tables;
     }
@@ -299,19 +330,17 @@ public final class Ledger {
     }
 
     /**
-     * Plans the net difference from {@code fromHorizon} to the head, or returns null if the log cannot give it.
+     * Plans the net difference from {@code from} to the head, or returns null if the log cannot give it.
      *
      * @param resendRegained whether to include unchanged rows that left the slice and came back
      */
-    public @Nullable Plan planCatchUp(String officeId, long fromHorizon, boolean resendRegained) {
-        if (!findTablesToCompare(fromHorizon).isEmpty()) {
+    public @Nullable Plan planCatchUp(String officeId, Position from, boolean resendRegained) { if (!findTablesToCompare(from).isEmpty()) {
             return null;
         }
         try (SliceView view = openView(officeId);
                 PlanBuilder builder = createPlanBuilder()) {
             boolean isWritten = resendRegained
-                    ? writeCatchUp(view, fromHorizon, new BitSet(), true, builder)
-                    : writeChanges(view, fromHorizon, new BitSet(), builder);
+                    ? writeCatchUp(view, from.horizon(), new BitSet(), true, builder) : writeChanges(view, from, new BitSet(), builder);
             return isWritten ? builder.buildPlan(view) : null;
         }
     }
@@ -326,19 +355,23 @@ public final class Ledger {
         return new CatchUp(view, fromHorizon, skippedTables, sink).writeDifference(log, resendRegained);
     }
 
-    /** As {@link #writeCatchUp}, but from the batches in memory, and so without a scan, if they reach back far enough. */
-    public boolean writeChanges(SliceView view, long fromHorizon, BitSet skippedTables, PlanBuilder builder) {
+    /** As {@link #writeCatchUp}, but also from the last positions before a rebuild, and without a scan from a recent one. */
+    public boolean writeChanges(SliceView view, Position from, BitSet skippedTables, PlanBuilder builder) {
+        RebuildDifference rebuild = rebuildDifference;
+        boolean crossesRebuild = rebuild.coversOffice(view, from, skippedTables);
+        long fromHorizon = crossesRebuild ? rebuild.buildHorizon() : from.horizon();
+        DifferenceSink sink = crossesRebuild ? rebuild.writeChangedKeys(view, from, skippedTables, builder) : builder;
         BatchWindow.Pin pin = window.pinHorizon(fromHorizon);
         if (pin != null) {
-            try (RecentChanges changes =
-                    new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
+            try (RecentChanges changes = new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
                 if (changes.isMergeable()) {
-                    new RecentCatchUp(view, layoutHorizons, skippedTables, builder).writeDifference(changes);
+                    builder.retainImages(pin);
+                    new RecentCatchUp(view, layoutHorizons, skippedTables, sink).writeDifference(changes);
                     return true;
                 }
             }
         }
-        return writeCatchUp(view, fromHorizon, skippedTables, false, builder);
+        return writeCatchUp(view, fromHorizon, skippedTables, false, sink);
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -13,18 +13,17 @@ final class RecentCatchUp {
     private final SliceView view;
     private final List<Slices.LayoutHorizons> layouts;
     private final BitSet skippedTables;
-    private final PlanBuilder builder;
+    private final DifferenceSink sink;
 
-    RecentCatchUp(SliceView view, List<Slices.LayoutHorizons> layouts, BitSet skippedTables, PlanBuilder builder) {
+    RecentCatchUp(SliceView view, List<Slices.LayoutHorizons> layouts, BitSet skippedTables, DifferenceSink sink) {
         this.view = view;
         this.layouts = layouts;
         this.skippedTables = skippedTables;
-        this.builder = builder;
+        this.sink = sink;
     }
 
-    /** {@code changes} must end at the view's horizon. */
+    /** {@code changes} must end at the view's horizon. The sink gets old addresses, which the caller must keep readable. */
     void writeDifference(RecentChanges changes) {
-        builder.retainImages(changes.getPin());
         changes.writeDifference(this::scanBatch, this::writeChange);
     }
 
@@ -48,12 +47,15 @@ final class RecentCatchUp {
 
     private void writeChange(int table, int row, long oldAddress, long newAddress) {
         long address = newAddress == UNCONVERTED ? view.findAddresses(table, row)[0] : newAddress;
-        if (oldAddress != UNCONVERTED) {
-            builder.changeRow(table, row, oldAddress, address);
-        } else if (address == RowImages.ABSENT) {
-            builder.deleteKey(table, view.readKey(table, row));
+        if (address == oldAddress) {
+            return;
+        }
+        if (address == RowImages.ABSENT) {
+            sink.deleteKey(table, view.readKey(table, row));
+        } else if (oldAddress == RowImages.ABSENT) {
+            sink.insertRow(table, row, address);
         } else {
-            builder.updateRow(table, row, RowImages.ABSENT, address);
+            sink.updateRow(table, row, oldAddress == UNCONVERTED ? RowImages.ABSENT : oldAddress, address);
         }
     }
 }

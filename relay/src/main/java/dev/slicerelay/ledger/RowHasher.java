@@ -1,5 +1,9 @@
 package dev.slicerelay.ledger;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import dev.slicerelay.model.RowWriter;
+
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
@@ -15,7 +19,8 @@ final class RowHasher implements Slices.RowConsumer {
     private final RowImages images;
     private final Table table;
     private final HashConsumer consumer;
-    private final RowReader reader;
+    private final @Nullable Consumer<byte[]> keyConsumer;
+private final RowReader reader;
     private final IntArrayList rows = new IntArrayList();
     private final LongArrayList addresses = new LongArrayList();
 
@@ -26,9 +31,12 @@ final class RowHasher implements Slices.RowConsumer {
     }
 
     RowHasher(SliceView view, int tableIndex, HashConsumer consumer) {
-        this.consumer = consumer;
-        images = view.getImages();
-        table = view.getSchema().getTable(tableIndex);
+        this(view.getImages(), view.getSchema().getTable(tableIndex), consumer, null);
+}
+
+/** {@code keyConsumer} receives each row's key after {@code consumer} has received its hash. */
+RowHasher(RowImages images, Table table, HashConsumer consumer, @Nullable Consumer<byte[]> keyConsumer) {
+this.images = images; this.table = table; this.consumer = consumer; this.keyConsumer = keyConsumer;
         reader = new RowReader(table.columns());
     }
 
@@ -50,6 +58,7 @@ final class RowHasher implements Slices.RowConsumer {
                     rows.getInt(index),
                     InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH),
                     reader.computeHash());
+if (keyConsumer != null) { keyConsumer.accept(RowWriter.encodeKey(table, reader)); }
         }
         rows.clear();
         addresses.clear();

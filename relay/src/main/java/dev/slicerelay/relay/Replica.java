@@ -1,5 +1,9 @@
 package dev.slicerelay.relay;
 
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.ledger.StoreSummary;
+import java.util.concurrent.TimeUnit;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -50,6 +54,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
+
+/** The store that the rebuild in progress replaces, if a change of the definition caused it. */
+private @Nullable StoreSummary previousStore;
     private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable Contents contents;
@@ -82,13 +89,18 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void beginRebuild(Definition definition) {
         Mirror previous = mirror;
-        hub.detachLedger(
-                previous != null && previous.getDefinition().id() != definition.id()
-                        ? Reason.DEFINITION_CHANGED
+        boolean isDefinitionChange = previous != null && previous.getDefinition().id() != definition.id();
+hub.detachLedger(isDefinitionChange ? Reason.DEFINITION_CHANGED
                         : Reason.UNAVAILABLE,
                 "the relay is rebuilding its store from the source");
-        closeStore();
-        loadedRowCount.reset();
+        Contents current = contents;
+if (!isDefinitionChange) {
+// The previous attempt may have failed for lack of the disk space that the summary takes.
+discardPreviousStore();
+} else if (current != null && !lock.isWriteLocked()) {
+runOptionalStep("Summarizing the store", () -> previousStore = current.ledger().summarizeStore());
+}
+closeStore(); loadedRowCount.reset();
         blockedReason = "";
         mirror = Mirror.create(storeDirectory, definition);
     }
@@ -208,9 +220,24 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Ends all sessions and frees the store. The replica can be opened or rebuilt again. */
     @Override
     public void close() {
-        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store");
-        closeStore();
-    }
+        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store"); closeStore(); discardPreviousStore(); }
+
+private void discardPreviousStore() {
+try (StoreSummary _ = previousStore) {
+previousStore = null;
+}
+}
+
+/** Runs a step without which offices are compared instead, so that a full disk or damage does not stop a rebuild. */
+private void runOptionalStep(String description, Runnable step) {
+long startNanos = options.nanoClock().getAsLong();
+try {
+step.run();
+LOG.info("{} took {} ms", description, TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - startNanos));
+} catch (UncheckedIOException | MalformedDataException | IllegalStateException e) {
+LOG.warn("{} failed, so offices will be reconciled: {}", description, e.toString());
+}
+}
 
     private void closeStore() {
         contents = null;
@@ -245,7 +272,12 @@ public final class Replica implements ChangeSink, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the ledger in " + ledgerDirectory, e);
         }
-        Contents published = new Contents(loaded, ledger, lock.readLock());
+        StoreSummary previous = previousStore;
+if (previous != null) {
+runOptionalStep("Comparing the store with the previous one", () -> ledger.continueFrom(previous));
+discardPreviousStore();
+}
+Contents published = new Contents(loaded, ledger, lock.readLock());
         contents = published;
         nextCheckpointNanos = options.nanoClock().getAsLong();
         hub.attachLedger(ledger, loaded.getRowCount());

@@ -62,7 +62,8 @@ final class FaultInjector {
                         Math.min(endNanos, environment.chooseDeadline(1, 5000)), source::changeColumn);
             }
         });
-        addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
+        addFault(3, "key graph change", (_, _) -> source.replaceRules());
+addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
         addFault(1, "source restart", (_, _) -> source.startEpoch());
         addFault(1, "source restore", (_, _) -> {
             source.restoreBackup();

@@ -98,7 +98,11 @@ final class ModelSource {
         changeDefinition(environment.random.nextInt(8));
     }
 
-    void changeColumn() {
+    void replaceRules() {
+changeDefinition(0);
+}
+
+void changeColumn() {
         changeDefinition(3);
     }
 

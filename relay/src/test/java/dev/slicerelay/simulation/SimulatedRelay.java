@@ -33,7 +33,8 @@ final class SimulatedRelay {
     private Instance instance;
     private Position position = Position.NONE;
     private long openedHorizon;
-    private boolean isPolling = true;
+    private boolean wasRebuilt;
+private boolean isPolling = true;
 
     /** The state that a crash loses. */
     record Instance(SimulatedProcess process, DeliveryHub hub, Replica replica) {}
@@ -74,14 +75,17 @@ final class SimulatedRelay {
         return openedHorizon;
     }
 
-    void startIfStopped() {
+    boolean wasRebuilt() { return wasRebuilt; }
+
+void startIfStopped() {
         if (instance.process().isAlive()) {
             return;
         }
         instance = createInstance();
         position = instance.replica().openCheckpoint(source.getHead().definition);
         openedHorizon = position.horizon();
-        environment.traceEvent(name + " starts at " + position);
+        wasRebuilt = false;
+environment.traceEvent(name + " starts at " + position);
         environment.recordCoverageIf(openedHorizon > 0, CoveragePoint.RELAY_REOPENED_CHECKPOINT);
         writeCheckpoint();
         schedulePoll();
@@ -170,6 +174,7 @@ final class SimulatedRelay {
         environment.traceEvent(name + " rebuilds");
         instance.replica().beginRebuild(head.definition);
         disk.markRebuilt();
+wasRebuilt = true;
         head.rows.forEach((key, image) -> instance.replica().loadRows(key.table(), List.of(image)));
         commitState(head);
         openedHorizon = position.horizon();

@@ -1,0 +1,101 @@
+package dev.slicerelay.ledger;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import dev.slicerelay.model.Position;
+import org.roaringbitmap.RoaringBitmap;
+import dev.slicerelay.store.RowImages;
+import java.util.Set;
+import dev.slicerelay.closure.Slices;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * How the slices at the last positions of the previous store differ from those at which the present store was built. It
+ * replaces the comparison of the offices at those positions. Immutable.
+ *
+ * @param slots the offices that exist in both stores
+ * @param changedKeys by table; an office must be compared in the other tables
+ */
+record RebuildDifference(Set<Position> positions, BitSet slots, Map<Integer, ChangedKeys> changedKeys, long buildHorizon) {
+    static final RebuildDifference NONE = new RebuildDifference(Set.of(), new BitSet(), Map.of(), 0);
+
+    /** Returns the tables below {@code tableCount} for which it has no difference. */
+    BitSet findUnknownTables(int tableCount) {
+        BitSet tables = new BitSet();
+        tables.set(0, tableCount);
+        changedKeys.keySet().forEach(tables::clear);
+        return tables;
+    }
+
+    /** Returns whether {@link #writeChangedKeys} applies. */
+    boolean coversOffice(SliceView view, Position from, BitSet skippedTables) {
+        BitSet missingTables = findUnknownTables(view.getSchema().tables().size());
+        missingTables.andNot(skippedTables);
+        return positions.contains(from) && missingTables.isEmpty() && view.getSlot() != Slices.NOT_FOUND && slots.get(view.getSlot());
+    }
+
+    /**
+     * Writes the difference from {@code from} to {@code view} for the keys that changed up to {@link #buildHorizon}. Returns
+     * the sink for the changes after that horizon, which ignores those keys.
+     */
+    DifferenceSink writeChangedKeys(SliceView view, Position from, BitSet skippedTables, DifferenceSink sink) {
+        List<WrittenKeys> tables = new ArrayList<>();
+        for (int index = 0; index < view.getSchema().tables().size(); index++) {
+            int table = index;
+            WrittenKeys written = new WrittenKeys(new RoaringBitmap(), new HashSet<>());
+            tables.add(written);
+            if (!skippedTables.get(table)) {
+                requireNonNull(changedKeys.get(table)).scanKeys(view.getSlot(), from.horizon(), (key, wasHeld) -> written.writeKey(view, table, key, wasHeld, sink));
+            }
+        }
+        return new FilteringSink(tables, sink);
+    }
+
+    /** The keys of one table that are in the plan or need no operation: by row id if they are in the view. */
+    private record WrittenKeys(RoaringBitmap rows, Set<ByteBuffer> absentKeys) {
+        void writeKey(SliceView view, int table, byte[] key, boolean wasHeld, DifferenceSink sink) {
+            int row = view.findRow(table, key);
+            if (row == Slices.NOT_FOUND) {
+                absentKeys.add(ByteBuffer.wrap(key));
+                if (wasHeld) {
+                    sink.deleteKey(table, key);
+                }
+                return;
+            }
+            rows.add(row);
+            long address = view.findAddresses(table, row)[0];
+            if (wasHeld) {
+                sink.updateRow(table, row, RowImages.ABSENT, address);
+            } else {
+                sink.insertRow(table, row, address);
+            }
+        }
+    }
+
+    private record FilteringSink(List<WrittenKeys> tables, DifferenceSink sink) implements DifferenceSink {
+        @Override
+        public void insertRow(int table, int row, long address) {
+            if (!tables.get(table).rows().contains(row)) {
+                sink.insertRow(table, row, address);
+            }
+        }
+
+        @Override
+        public void updateRow(int table, int row, long oldAddress, long newAddress) {
+            if (!tables.get(table).rows().contains(row)) {
+                sink.updateRow(table, row, oldAddress, newAddress);
+            }
+        }
+
+        @Override
+        public void deleteKey(int table, byte[] key) {
+            if (!tables.get(table).absentKeys().contains(ByteBuffer.wrap(key))) {
+                sink.deleteKey(table, key);
+            }
+        }
+    }
+}
