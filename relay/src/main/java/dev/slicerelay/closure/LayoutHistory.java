@@ -1,5 +1,10 @@
 package dev.slicerelay.closure;
 
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import dev.slicerelay.model.ValueKind;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
@@ -14,19 +19,24 @@ import java.util.function.UnaryOperator;
 /**
  * When the columns of one table last changed, and which offices can repeat those changes themselves.
  *
- * <p>The store converts its images at each change: it keeps the columns whose id and type stay, and gives any other its
- * initial value. The copy that follows corrects them with ordinary row versions. An office migrates in one step from the
+ * <p>The store converts its images at each change: it keeps the columns whose id stays and whose type stays or
+ * widens, and gives any other its initial value.
+ * The copy that follows corrects them with ordinary row versions. An office migrates in one step from the
  * schema of its position. If that gives the values of the successive conversions, the later row versions make it exact.
  * It may not in two cases, and the office must then be compared:
  *
  * <ul>
  *   <li>It missed a removal, and an addition in the same or a later batch. The office may match the two columns by id or
- *       name, and keep values that the store has lost. A change of type is both.
+ *       name, and keep values that the store has lost. Any other change of type is both.
  *   <li>It missed an addition, and the column's initial value has changed since.
  * </ul>
  */
 final class LayoutHistory {
-    private final Scalar conversionHorizon;
+    private static final List<String> INTEGER_TYPES = List.of("smallint", "integer", "bigint");
+private static final Pattern STRING_TYPE = Pattern.compile("text|character varying(?:\\((\\d+)\\))?");
+private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),.*");
+
+private final Scalar conversionHorizon;
     private final Scalar removalHorizon;
     private final Scalar comparisonHorizon;
 
@@ -84,10 +94,27 @@ final class LayoutHistory {
         };
     }
 
-    /** Returns for each column of {@code next} its index in {@code previous}, or -1 if it is added or retyped. */
-    private static int[] findSourceColumns(Table previous, Table next) {
-        return Column.getLayout(next.columns()).stream()
-                .mapToInt(Column.getLayout(previous.columns())::indexOf)
-                .toArray();
-    }
+    /** Returns for each column of {@code next} its index in {@code previous}, or -1 if its values are not kept. */ private static int[] findSourceColumns(Table previous, Table next) {
+List<Integer> ids = previous.columns().stream().map(Column::id).toList();
+return next.columns().stream().mapToInt(column -> {
+int index = ids.indexOf(column.id());
+return index >= 0 && keepsValues(previous.columns().get(index), column) ? index : -1;
+}).toArray(); }
+
+/** Returns whether every office converts every value of {@code from} to a value of {@code to} with the same image. */
+private static boolean keepsValues(Column from, Column to) {
+return from.kind() == to.kind() && from.scale() == to.scale() && (from.sqlType().equals(to.sqlType()) || (getWidth(from) >= 0 && getWidth(from) <= getWidth(to)));
+}
+
+/** Returns the rank of the type among those of its kind and scale that differ only in their range, or -1 for any other. */
+private static int getWidth(Column column) {
+if (column.kind() == ValueKind.INTEGER) {
+return INTEGER_TYPES.indexOf(column.sqlType());
+}
+Matcher type = (column.kind() == ValueKind.DECIMAL ? DECIMAL_TYPE : STRING_TYPE).matcher(column.sqlType());
+if (!type.matches()) {
+return -1;
+}
+return type.group(1) == null ? Integer.MAX_VALUE : Integer.parseInt(type.group(1));
+}
 }

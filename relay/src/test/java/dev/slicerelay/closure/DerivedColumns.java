@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
     public static final DerivedColumns NONE = new DerivedColumns(Map.of());
 
+private static final List<String> TYPES = List.of("character varying(9)", "text", "integer", "bigint");
+
     /** Adds, drops, retypes or replaces a column of one table, or changes its initial value. Names and ids are reused. */
     public DerivedColumns changeColumn(RandomGenerator random, int tableCount) {
         // Successive changes of one table are the hard case.
@@ -37,13 +39,14 @@ public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
         if (!columns.isEmpty() && random.nextInt(4) == 0) {
             columns.add(columns.removeLast().withInitialValue(initialValue));
         } else if (!columns.removeIf(column -> column.name().equals(name)) || random.nextInt(3) == 0) {
-            boolean isText = random.nextBoolean();
+            int type = random.nextInt(TYPES.size());
+boolean isText = type < 2;
             columns.add(new Column(
                     id,
                     name,
                     isText ? ValueKind.TEXT : ValueKind.INTEGER,
                     0,
-                    isText ? "text" : "bigint",
+                    TYPES.get(type),
                     false,
                     initialValue));
         }
