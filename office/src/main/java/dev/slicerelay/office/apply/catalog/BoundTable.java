@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.catalog;
 
+import java.util.stream.Stream;
+
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
@@ -208,7 +210,13 @@ public final class BoundTable {
         return rowDecoder;
     }
 
-    public List<ParentLink> getParentLinks() {
+    /** Returns whether any of {@code columns} is at either end of a foreign key. */
+public boolean hasLinkedColumn(BitSet columns) {
+return Stream.concat(parentLinks.stream().map(ParentLink::lookup), childLinks.stream().map(ChildLink::lookup))
+.flatMap(lookup -> lookup.matches().stream()).anyMatch(match -> columns.get(match.valueIndex()));
+}
+
+public List<ParentLink> getParentLinks() {
         return parentLinks;
     }
 

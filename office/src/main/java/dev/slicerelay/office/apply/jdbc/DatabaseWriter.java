@@ -142,7 +142,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     private ApplyMode selectMode(boolean sameSchema, long expectedRowCount) throws SQLException {
         if (!sameSchema) {
-            return storedSchema == null ? ApplyMode.DIRECT : ApplyMode.CHECKED;
+            return storedSchema == null ? ApplyMode.DIRECT : ApplyMode.MIGRATING;
         }
         return BulkLoad.shouldUseBulkMode(expectedRowCount, drift.getRowCount()) && dialect.allowsBulkMode()
                 ? ApplyMode.BULK

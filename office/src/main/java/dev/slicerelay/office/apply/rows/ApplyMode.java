@@ -8,7 +8,9 @@ public enum ApplyMode {
     BULK,
     /** Bulk statements with no savepoints, wherever the database's own foreign keys are a sufficient check. */
     DIRECT,
-    /** References are checked before each write, and savepoints isolate refused rows. */
+    /** As {@link #DIRECT} for the updates that change neither end of a foreign key, and as {@link #CHECKED} for other rows. */
+MIGRATING,
+/** References are checked before each write, and savepoints isolate refused rows. */
     CHECKED,
     /** As {@link #CHECKED}, and local constraints that would fail the whole transaction fail one statement instead. */
     IMMEDIATE,
@@ -21,7 +23,7 @@ public enum ApplyMode {
     @Nullable
     public ApplyMode getFallback() {
         return switch (this) {
-            case BULK, DIRECT -> CHECKED;
+            case BULK, DIRECT, MIGRATING -> CHECKED;
             case CHECKED -> IMMEDIATE;
             case IMMEDIATE -> SCANNED;
             case SCANNED -> null;

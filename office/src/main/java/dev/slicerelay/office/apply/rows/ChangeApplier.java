@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.rows;
 
+import java.util.BitSet;
+
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
@@ -108,7 +110,7 @@ public final class ChangeApplier {
         RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
         if (table.allowsDirect(chunk.operation())
                 && !isNearPendingChanges(table, isDelete, rows)
-                && (bulkLoad == null ? mode == ApplyMode.DIRECT : bulkLoad.prepareChunk(table, chunk, firstRow))) {
+                && (bulkLoad == null ? isDirect(table, chunk) : bulkLoad.prepareChunk(table, chunk, firstRow))) {
             cycleHasDirectWrites = true;
             if (writer.writeChunk(
                     table,
@@ -130,7 +132,12 @@ public final class ChangeApplier {
         applyChanges(table, changes);
     }
 
-    /** Tries definitely blocked changes again. */
+    private boolean isDirect(BoundTable table, Message.Chunk chunk) {
+BitSet changedColumns = chunk.changedColumns();
+return mode == ApplyMode.DIRECT || (mode == ApplyMode.MIGRATING && changedColumns != null && !table.hasLinkedColumn(changedColumns));
+}
+
+/** Tries definitely blocked changes again. */
     public void retryChanges(List<Change> changes) throws SQLException {
         for (Change change : changes) {
             change.savedPendingCause = change.pendingCause;
