@@ -261,7 +261,7 @@ final class DeliveryLoop {
             }
             phase = Phase.CATCHING_UP;
             Position start = cursor;
-planOnWorker(runtime.planningExecutor(), () -> planner.planCatchUp(from, start));
+            planOnWorker(runtime.planningExecutor(), () -> planner.planCatchUp(from, start));
             return;
         }
         phase = Phase.LIVE;

@@ -51,9 +51,11 @@ final class ChangeIndex {
         ParallelTasks.runTasks(Math.ceilDiv(blockCount, BLOCKS_PER_TASK), task -> indexBlocks(task * BLOCKS_PER_TASK));
     }
 
-    ChangeSet getChanges() { return changes; }
+    ChangeSet getChanges() {
+        return changes;
+    }
 
-long computeByteCount() {
+    long computeByteCount() {
         return Long.BYTES
                 * (blockOffices.length
                         + Arrays.stream(blockMasks)

@@ -1,14 +1,14 @@
 package dev.slicerelay.ledger;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.roaringbitmap.RoaringBitmap;
 import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
 
 /** The changes of one table around a rebuild, in horizon order and indexed by office. Read-only once it is published. */
 final class ChangedKeys {
@@ -44,14 +44,17 @@ final class ChangedKeys {
         horizons.add(change.horizon());
         BitSet concerned = change.concerned();
         for (int slot = concerned.nextSetBit(0); slot >= 0; slot = concerned.nextSetBit(slot + 1)) {
-            OfficeChanges changes = changesBySlot.computeIfAbsent(slot, _ -> new OfficeChanges(new RoaringBitmap(), new RoaringBitmap()));
+            OfficeChanges changes = changesBySlot.computeIfAbsent(
+                    slot, _ -> new OfficeChanges(new RoaringBitmap(), new RoaringBitmap()));
             changes.all().add(index);
             if (change.holders().get(slot)) {
                 changes.held().add(index);
             }
         }
         // Each of the two bitmaps takes two bytes for a member, and at most a bit for each change.
-        byteCount += CHANGE_OVERHEAD_BYTES + (long) change.key().length + Math.min(4L * concerned.cardinality(), changesBySlot.size() / 4);
+        byteCount += CHANGE_OVERHEAD_BYTES
+                + (long) change.key().length
+                + Math.min(4L * concerned.cardinality(), changesBySlot.size() / 4);
     }
 
     long getByteCount() {
@@ -69,7 +72,9 @@ final class ChangedKeys {
             ByteBuffer key = ByteBuffer.wrap(keys.get(index));
             long changedHorizon = horizons.getLong(index);
             // The differences between the stores come last and have distinct keys, so they need not be remembered.
-            if (changedHorizon == Long.MAX_VALUE ? !visitedKeys.contains(key) : changedHorizon > horizon && visitedKeys.add(key)) {
+            if (changedHorizon == Long.MAX_VALUE
+                    ? !visitedKeys.contains(key)
+                    : changedHorizon > horizon && visitedKeys.add(key)) {
                 consumer.accept(keys.get(index), changes.held().contains(index));
             }
         }

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private static final int MAX_UNRECORDED_BATCH_COUNT = 2000;
 
-/** How long a {@link RebuildDifference} is kept, as a multiple of {@link LedgerOptions#windowRetention}. */
-private static final int REBUILD_RETENTION_FACTOR = 4;
+    /** How long a {@link RebuildDifference} is kept, as a multiple of {@link LedgerOptions#windowRetention}. */
+    private static final int REBUILD_RETENTION_FACTOR = 4;
 
     private final Slices slices;
 
@@ -61,8 +61,8 @@ private static final int REBUILD_RETENTION_FACTOR = 4;
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
 
     private int unrecordedBatchCount;
-private volatile RebuildDifference rebuildDifference = RebuildDifference.NONE;
-private long rebuildNanos;
+    private volatile RebuildDifference rebuildDifference = RebuildDifference.NONE;
+    private long rebuildNanos;
 
     /** Empty until a comparison needs it, and again after {@link LedgerOptions#windowRetention}. */
     private final AtomicReference<Optional<SharedScan>> sharedScan = new AtomicReference<>(Optional.empty());
@@ -102,8 +102,8 @@ private long rebuildNanos;
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
-rebuildDifference = predecessor.rebuildDifference;
-rebuildNanos = predecessor.rebuildNanos;
+        rebuildDifference = predecessor.rebuildDifference;
+        rebuildNanos = predecessor.rebuildNanos;
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -131,25 +131,26 @@ rebuildNanos = predecessor.rebuildNanos;
     }
 
     /** Returns the summary for {@link #continueFrom}, which the caller closes. The capture thread calls it between batches. */
-public StoreSummary summarizeStore() {
-StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
-try {
-summary.writeBatches(slices, window, lastConversionHorizon);
-summary.writeRows(slices);
-return summary;
-} catch (RuntimeException e) {
-summary.close();
-throw e;
-}
-}
+    public StoreSummary summarizeStore() {
+        StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
+        try {
+            summary.writeBatches(slices, window, lastConversionHorizon);
+            summary.writeRows(slices);
+            return summary;
+        } catch (RuntimeException e) {
+            summary.close();
+            throw e;
+        }
+    }
 
-/** Lets offices continue from the positions of the previous store. The capture thread calls it before the first batch. */
-public void continueFrom(StoreSummary previous) {
-rebuildDifference = new StoreComparison(previous, slices).computeDifference(getHead().horizon());
-rebuildNanos = options.nanoClock().getAsLong();
-}
+    /** Lets offices continue from the positions of the previous store. The capture thread calls it before the first batch. */
+    public void continueFrom(StoreSummary previous) {
+        rebuildDifference = new StoreComparison(previous, slices)
+                .computeDifference(getHead().horizon());
+        rebuildNanos = options.nanoClock().getAsLong();
+    }
 
-/** Waits until the log has the events of every published batch. */
+    /** Waits until the log has the events of every published batch. */
     public void awaitLog() {
         recorded.join();
     }
@@ -180,10 +181,11 @@ rebuildNanos = options.nanoClock().getAsLong();
         BatchWindow.Bounds bounds = window.evictBatches(nowNanos);
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
-        if (nowNanos - rebuildNanos > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
-rebuildDifference = RebuildDifference.NONE;
-}
-releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
+        if (nowNanos - rebuildNanos
+                > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
+            rebuildDifference = RebuildDifference.NONE;
+        }
+        releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 
     /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
@@ -200,13 +202,17 @@ releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
         return schema;
     }
 
-    /** Returns the tables in which only a comparison finds the difference for an office at {@code position}. */ public BitSet findTablesToCompare(Position position) {
-RebuildDifference rebuild = rebuildDifference;
-boolean crossesRebuild = rebuild.positions().contains(position);
-long horizon = crossesRebuild ? rebuild.buildHorizon() : position.horizon();
-BitSet tables = crossesRebuild ? rebuild.findUnknownTables(schema.tables().size()) : new BitSet();
+    /** Returns the tables in which only a comparison finds the difference for an office at {@code position}. */
+    public BitSet findTablesToCompare(Position position) {
+        RebuildDifference rebuild = rebuildDifference;
+        boolean crossesRebuild = rebuild.positions().contains(position);
+        long horizon = crossesRebuild ? rebuild.buildHorizon() : position.horizon();
+        BitSet tables =
+                crossesRebuild ? rebuild.findUnknownTables(schema.tables().size()) : new BitSet();
         for (int table = 0; table < layoutHorizons.size(); table++) {
-            if (horizon < layoutHorizons.get(table).comparison()) { tables.set(table); }
+            if (horizon < layoutHorizons.get(table).comparison()) {
+                tables.set(table);
+            }
         }
         return tables;
     }
@@ -334,13 +340,15 @@ BitSet tables = crossesRebuild ? rebuild.findUnknownTables(schema.tables().size(
      *
      * @param resendRegained whether to include unchanged rows that left the slice and came back
      */
-    public @Nullable Plan planCatchUp(String officeId, Position from, boolean resendRegained) { if (!findTablesToCompare(from).isEmpty()) {
+    public @Nullable Plan planCatchUp(String officeId, Position from, boolean resendRegained) {
+        if (!findTablesToCompare(from).isEmpty()) {
             return null;
         }
         try (SliceView view = openView(officeId);
                 PlanBuilder builder = createPlanBuilder()) {
             boolean isWritten = resendRegained
-                    ? writeCatchUp(view, from.horizon(), new BitSet(), true, builder) : writeChanges(view, from, new BitSet(), builder);
+                    ? writeCatchUp(view, from.horizon(), new BitSet(), true, builder)
+                    : writeChanges(view, from, new BitSet(), builder);
             return isWritten ? builder.buildPlan(view) : null;
         }
     }
@@ -363,7 +371,8 @@ BitSet tables = crossesRebuild ? rebuild.findUnknownTables(schema.tables().size(
         DifferenceSink sink = crossesRebuild ? rebuild.writeChangedKeys(view, from, skippedTables, builder) : builder;
         BatchWindow.Pin pin = window.pinHorizon(fromHorizon);
         if (pin != null) {
-            try (RecentChanges changes = new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
+            try (RecentChanges changes =
+                    new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
                 if (changes.isMergeable()) {
                     builder.retainImages(pin);
                     new RecentCatchUp(view, layoutHorizons, skippedTables, sink).writeDifference(changes);

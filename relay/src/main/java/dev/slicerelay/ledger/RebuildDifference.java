@@ -1,17 +1,18 @@
 package dev.slicerelay.ledger;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.store.RowImages;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import dev.slicerelay.model.Position;
-import org.roaringbitmap.RoaringBitmap;
-import dev.slicerelay.store.RowImages;
 import java.util.Set;
-import dev.slicerelay.closure.Slices;
-import static java.util.Objects.requireNonNull;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * How the slices at the last positions of the previous store differ from those at which the present store was built. It
@@ -20,7 +21,8 @@ import static java.util.Objects.requireNonNull;
  * @param slots the offices that exist in both stores
  * @param changedKeys by table; an office must be compared in the other tables
  */
-record RebuildDifference(Set<Position> positions, BitSet slots, Map<Integer, ChangedKeys> changedKeys, long buildHorizon) {
+record RebuildDifference(
+        Set<Position> positions, BitSet slots, Map<Integer, ChangedKeys> changedKeys, long buildHorizon) {
     static final RebuildDifference NONE = new RebuildDifference(Set.of(), new BitSet(), Map.of(), 0);
 
     /** Returns the tables below {@code tableCount} for which it has no difference. */
@@ -35,7 +37,10 @@ record RebuildDifference(Set<Position> positions, BitSet slots, Map<Integer, Cha
     boolean coversOffice(SliceView view, Position from, BitSet skippedTables) {
         BitSet missingTables = findUnknownTables(view.getSchema().tables().size());
         missingTables.andNot(skippedTables);
-        return positions.contains(from) && missingTables.isEmpty() && view.getSlot() != Slices.NOT_FOUND && slots.get(view.getSlot());
+        return positions.contains(from)
+                && missingTables.isEmpty()
+                && view.getSlot() != Slices.NOT_FOUND
+                && slots.get(view.getSlot());
     }
 
     /**
@@ -49,7 +54,11 @@ record RebuildDifference(Set<Position> positions, BitSet slots, Map<Integer, Cha
             WrittenKeys written = new WrittenKeys(new RoaringBitmap(), new HashSet<>());
             tables.add(written);
             if (!skippedTables.get(table)) {
-                requireNonNull(changedKeys.get(table)).scanKeys(view.getSlot(), from.horizon(), (key, wasHeld) -> written.writeKey(view, table, key, wasHeld, sink));
+                requireNonNull(changedKeys.get(table))
+                        .scanKeys(
+                                view.getSlot(),
+                                from.horizon(),
+                                (key, wasHeld) -> written.writeKey(view, table, key, wasHeld, sink));
             }
         }
         return new FilteringSink(tables, sink);

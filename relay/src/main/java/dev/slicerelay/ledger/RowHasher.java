@@ -1,11 +1,8 @@
 package dev.slicerelay.ledger;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import dev.slicerelay.model.RowWriter;
-
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
@@ -13,6 +10,8 @@ import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hashes rows of one table in groups, which overlaps their cache misses in the image log. Not thread-safe. */
 final class RowHasher implements Slices.RowConsumer {
@@ -20,7 +19,7 @@ final class RowHasher implements Slices.RowConsumer {
     private final Table table;
     private final HashConsumer consumer;
     private final @Nullable Consumer<byte[]> keyConsumer;
-private final RowReader reader;
+    private final RowReader reader;
     private final IntArrayList rows = new IntArrayList();
     private final LongArrayList addresses = new LongArrayList();
 
@@ -32,11 +31,14 @@ private final RowReader reader;
 
     RowHasher(SliceView view, int tableIndex, HashConsumer consumer) {
         this(view.getImages(), view.getSchema().getTable(tableIndex), consumer, null);
-}
+    }
 
-/** {@code keyConsumer} receives each row's key after {@code consumer} has received its hash. */
-RowHasher(RowImages images, Table table, HashConsumer consumer, @Nullable Consumer<byte[]> keyConsumer) {
-this.images = images; this.table = table; this.consumer = consumer; this.keyConsumer = keyConsumer;
+    /** {@code keyConsumer} receives each row's key after {@code consumer} has received its hash. */
+    RowHasher(RowImages images, Table table, HashConsumer consumer, @Nullable Consumer<byte[]> keyConsumer) {
+        this.images = images;
+        this.table = table;
+        this.consumer = consumer;
+        this.keyConsumer = keyConsumer;
         reader = new RowReader(table.columns());
     }
 
@@ -58,7 +60,9 @@ this.images = images; this.table = table; this.consumer = consumer; this.keyCons
                     rows.getInt(index),
                     InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH),
                     reader.computeHash());
-if (keyConsumer != null) { keyConsumer.accept(RowWriter.encodeKey(table, reader)); }
+            if (keyConsumer != null) {
+                keyConsumer.accept(RowWriter.encodeKey(table, reader));
+            }
         }
         rows.clear();
         addresses.clear();

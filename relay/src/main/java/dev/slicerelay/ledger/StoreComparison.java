@@ -1,23 +1,23 @@
 package dev.slicerelay.ledger;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.BitSet;
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Column;
-import java.util.concurrent.ConcurrentHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
-import java.util.Map;
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
-import java.util.Set;
-import dev.slicerelay.store.SetStore;
-import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.ParallelTasks;
+import dev.slicerelay.store.SetStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Computes the {@link RebuildDifference} between a {@link StoreSummary} and a store that has just been built. */
 final class StoreComparison {
@@ -45,7 +45,8 @@ final class StoreComparison {
         Schema previous = summary.getSchema();
         for (int table = 0; table < schema.tables().size(); table++) {
             for (int oldTable = 0; oldTable < previous.tables().size(); oldTable++) {
-                if (previous.catalogId() == schema.catalogId() && preservesHashes(previous.getTable(oldTable), schema.getTable(table))) {
+                if (previous.catalogId() == schema.catalogId()
+                        && preservesHashes(previous.getTable(oldTable), schema.getTable(table))) {
                     newTablesByOld.put(oldTable, table);
                     changedKeys.put(table, new ChangedKeys());
                 }
@@ -66,21 +67,35 @@ final class StoreComparison {
 
     /** The store must stay at {@code buildHorizon} during the call. */
     RebuildDifference computeDifference(long buildHorizon) {
-        summary.scanChanges(slotMap, (oldTable, key, horizon, concerned, holders) ->
-                addChanges(newTablesByOld.getOrDefault(oldTable, Slices.NOT_FOUND), List.of(new ChangedKeys.Change(key, horizon, concerned, holders))));
+        summary.scanChanges(
+                slotMap,
+                (oldTable, key, horizon, concerned, holders) -> addChanges(
+                        newTablesByOld.getOrDefault(oldTable, Slices.NOT_FOUND),
+                        List.of(new ChangedKeys.Change(key, horizon, concerned, holders))));
         newTablesByOld.forEach(this::compareTable);
-        return new RebuildDifference(Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), buildHorizon);
+        return new RebuildDifference(
+                Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), buildHorizon);
     }
 
     private void compareTable(int oldTable, int table) {
-        List<StoreSummary.Block> blocks = summary.getRowBlocks().stream().filter(block -> block.table() == oldTable).toList();
+        List<StoreSummary.Block> blocks = summary.getRowBlocks().stream()
+                .filter(block -> block.table() == oldTable)
+                .toList();
         BitSet matchedRows = new BitSet();
         ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), table, matchedRows));
         int rowLimit = slices.getRowLimit(table);
-        for (int row = matchedRows.nextClearBit(0); row < rowLimit && changedKeys.containsKey(table); row = matchedRows.nextClearBit(row + 1)) {
+        for (int row = matchedRows.nextClearBit(0);
+                row < rowLimit && changedKeys.containsKey(table);
+                row = matchedRows.nextClearBit(row + 1)) {
             int set = slices.getSet(table, row);
             if (set != OfficeSets.EMPTY) {
-                addChanges(table, List.of(new ChangedKeys.Change(slices.readKey(table, row), Long.MAX_VALUE, StoreSummary.copySlots(slices, set), new BitSet())));
+                addChanges(
+                        table,
+                        List.of(new ChangedKeys.Change(
+                                slices.readKey(table, row),
+                                Long.MAX_VALUE,
+                                StoreSummary.copySlots(slices, set),
+                                new BitSet())));
             }
         }
     }
@@ -135,10 +150,13 @@ final class StoreComparison {
             boolean hasNewVersion = false;
             if (set != OfficeSets.EMPTY) {
                 rows.add(row);
-                hasNewVersion = reader.wrap(slices.getImages().readImage(slices.getAddress(table, row))).computeHash() != hash;
+                hasNewVersion = reader.wrap(slices.getImages().readImage(slices.getAddress(table, row)))
+                                .computeHash()
+                        != hash;
             }
             if (hasNewVersion || !oldSlots.equals(lastSlots)) {
-                changes.add(new ChangedKeys.Change(key, Long.MAX_VALUE, StoreSummary.findConcerned(oldSlots, lastSlots, hasNewVersion), oldSlots));
+                changes.add(new ChangedKeys.Change(
+                        key, Long.MAX_VALUE, StoreSummary.findConcerned(oldSlots, lastSlots, hasNewVersion), oldSlots));
             }
         }
     }

@@ -1,18 +1,18 @@
 package dev.slicerelay.ledger;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import dev.slicerelay.model.ByteReader;
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.closure.ChangeSet;
-import java.util.List;
-import java.util.Map;
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.ParallelTasks;
-import dev.slicerelay.model.Position;
-import dev.slicerelay.model.Schema;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.ParallelTasks;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The key, hash and offices of each row of a store that is about to be rebuilt, and the keys that its last batches changed,
@@ -54,22 +54,28 @@ public final class StoreSummary implements AutoCloseable {
     void writeRows(Slices slices) {
         for (int index = 0; index < schema.tables().size(); index++) {
             int table = index;
-            ParallelTasks.runTasks(Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT), range -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT));
+            ParallelTasks.runTasks(
+                    Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT),
+                    range -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT));
         }
     }
 
     private void writeRange(Slices slices, int table, int firstRow) {
         ByteWriter output = new ByteWriter();
         int[] lastSet = {OfficeSets.EMPTY};
-        RowHasher hasher = new RowHasher(slices.getImages(), schema.getTable(table), (row, _, hash) -> {
-            int set = slices.getSet(table, row);
-            output.writeBoolean(set != lastSet[0]);
-            if (set != lastSet[0]) {
-                writeSlots(copySlots(slices, set), output);
-            }
-            lastSet[0] = set;
-            output.writeFixedLong(hash);
-        }, output::writeBytes);
+        RowHasher hasher = new RowHasher(
+                slices.getImages(),
+                schema.getTable(table),
+                (row, _, hash) -> {
+                    int set = slices.getSet(table, row);
+                    output.writeBoolean(set != lastSet[0]);
+                    if (set != lastSet[0]) {
+                        writeSlots(copySlots(slices, set), output);
+                    }
+                    lastSet[0] = set;
+                    output.writeFixedLong(hash);
+                },
+                output::writeBytes);
         int rowCount = Math.min(SliceView.RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow);
         for (int row = firstRow; row < firstRow + rowCount; row++) {
             if (slices.getSet(table, row) != OfficeSets.EMPTY) {
@@ -91,7 +97,10 @@ public final class StoreSummary implements AutoCloseable {
             ChangeSet changes = batch.getIndex().getChanges();
             Batch previous = window.findBatch(batch.getPosition().horizon() - 1);
             entryCount += changes.size();
-            if (previous == null || previous.getPosition().horizon() < minHorizon || entryCount > MAX_RECENT_ENTRY_COUNT || changes.getToggledSlots().length > 0) {
+            if (previous == null
+                    || previous.getPosition().horizon() < minHorizon
+                    || entryCount > MAX_RECENT_ENTRY_COUNT
+                    || changes.getToggledSlots().length > 0) {
                 return;
             }
             batchBlocks.addFirst(storage.writeBytes(encodeChanges(slices, changes)));
@@ -101,11 +110,19 @@ public final class StoreSummary implements AutoCloseable {
 
     private byte[] encodeChanges(Slices slices, ChangeSet changes) {
         ByteWriter output = new ByteWriter();
-        for (int entry = 0; entry < changes.size() && changes.getTable(entry) < schema.tables().size(); entry++) {
+        for (int entry = 0;
+                entry < changes.size()
+                        && changes.getTable(entry) < schema.tables().size();
+                entry++) {
             BitSet holders = copySlots(slices, changes.getOldSet(entry));
             output.writeVarint(changes.getTable(entry));
             output.writeBytes(slices.readKey(changes.getTable(entry), changes.getRow(entry)));
-            writeSlots(findConcerned(holders, copySlots(slices, changes.getNewSet(entry)), changes.getOldAddress(entry) != changes.getNewAddress(entry)), output);
+            writeSlots(
+                    findConcerned(
+                            holders,
+                            copySlots(slices, changes.getNewSet(entry)),
+                            changes.getOldAddress(entry) != changes.getNewAddress(entry)),
+                    output);
             writeSlots(holders, output);
         }
         return output.toByteArray();
@@ -164,7 +181,12 @@ public final class StoreSummary implements AutoCloseable {
             ByteReader input = readBlock(batchBlocks.get(index));
             long horizon = positions.get(index + 1).horizon();
             while (input.hasRemaining()) {
-                consumer.accept((int) input.readVarint(), input.readBytes(), horizon, readSlots(input, slotMap), readSlots(input, slotMap));
+                consumer.accept(
+                        (int) input.readVarint(),
+                        input.readBytes(),
+                        horizon,
+                        readSlots(input, slotMap),
+                        readSlots(input, slotMap));
             }
         }
     }

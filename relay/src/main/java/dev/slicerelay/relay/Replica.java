@@ -1,9 +1,5 @@
 package dev.slicerelay.relay;
 
-import dev.slicerelay.model.MalformedDataException;
-import dev.slicerelay.ledger.StoreSummary;
-import java.util.concurrent.TimeUnit;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -14,6 +10,8 @@ import dev.slicerelay.closure.Mirror;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.StoreSummary;
+import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
@@ -24,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
@@ -55,8 +54,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
 
-/** The store that the rebuild in progress replaces, if a change of the definition caused it. */
-private @Nullable StoreSummary previousStore;
+    /** The store that the rebuild in progress replaces, if a change of the definition caused it. */
+    private @Nullable StoreSummary previousStore;
+
     private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable Contents contents;
@@ -89,18 +89,22 @@ private @Nullable StoreSummary previousStore;
     @Override
     public void beginRebuild(Definition definition) {
         Mirror previous = mirror;
-        boolean isDefinitionChange = previous != null && previous.getDefinition().id() != definition.id();
-hub.detachLedger(isDefinitionChange ? Reason.DEFINITION_CHANGED
-                        : Reason.UNAVAILABLE,
+        boolean isDefinitionChange =
+                previous != null && previous.getDefinition().id() != definition.id();
+        hub.detachLedger(
+                isDefinitionChange ? Reason.DEFINITION_CHANGED : Reason.UNAVAILABLE,
                 "the relay is rebuilding its store from the source");
         Contents current = contents;
-if (!isDefinitionChange) {
-// The previous attempt may have failed for lack of the disk space that the summary takes.
-discardPreviousStore();
-} else if (current != null && !lock.isWriteLocked()) {
-runOptionalStep("Summarizing the store", () -> previousStore = current.ledger().summarizeStore());
-}
-closeStore(); loadedRowCount.reset();
+        if (!isDefinitionChange) {
+            // The previous attempt may have failed for lack of the disk space that the summary takes.
+            discardPreviousStore();
+        } else if (current != null && !lock.isWriteLocked()) {
+            runOptionalStep(
+                    "Summarizing the store",
+                    () -> previousStore = current.ledger().summarizeStore());
+        }
+        closeStore();
+        loadedRowCount.reset();
         blockedReason = "";
         mirror = Mirror.create(storeDirectory, definition);
     }
@@ -220,24 +224,30 @@ closeStore(); loadedRowCount.reset();
     /** Ends all sessions and frees the store. The replica can be opened or rebuilt again. */
     @Override
     public void close() {
-        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store"); closeStore(); discardPreviousStore(); }
+        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store");
+        closeStore();
+        discardPreviousStore();
+    }
 
-private void discardPreviousStore() {
-try (StoreSummary _ = previousStore) {
-previousStore = null;
-}
-}
+    private void discardPreviousStore() {
+        try (StoreSummary _ = previousStore) {
+            previousStore = null;
+        }
+    }
 
-/** Runs a step without which offices are compared instead, so that a full disk or damage does not stop a rebuild. */
-private void runOptionalStep(String description, Runnable step) {
-long startNanos = options.nanoClock().getAsLong();
-try {
-step.run();
-LOG.info("{} took {} ms", description, TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - startNanos));
-} catch (UncheckedIOException | MalformedDataException | IllegalStateException e) {
-LOG.warn("{} failed, so offices will be reconciled: {}", description, e.toString());
-}
-}
+    /** Runs a step without which offices are compared instead, so that a full disk or damage does not stop a rebuild. */
+    private void runOptionalStep(String description, Runnable step) {
+        long startNanos = options.nanoClock().getAsLong();
+        try {
+            step.run();
+            LOG.info(
+                    "{} took {} ms",
+                    description,
+                    TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - startNanos));
+        } catch (UncheckedIOException | MalformedDataException | IllegalStateException e) {
+            LOG.warn("{} failed, so offices will be reconciled: {}", description, e.toString());
+        }
+    }
 
     private void closeStore() {
         contents = null;
@@ -273,11 +283,11 @@ LOG.warn("{} failed, so offices will be reconciled: {}", description, e.toString
             throw new UncheckedIOException("cannot open the ledger in " + ledgerDirectory, e);
         }
         StoreSummary previous = previousStore;
-if (previous != null) {
-runOptionalStep("Comparing the store with the previous one", () -> ledger.continueFrom(previous));
-discardPreviousStore();
-}
-Contents published = new Contents(loaded, ledger, lock.readLock());
+        if (previous != null) {
+            runOptionalStep("Comparing the store with the previous one", () -> ledger.continueFrom(previous));
+            discardPreviousStore();
+        }
+        Contents published = new Contents(loaded, ledger, lock.readLock());
         contents = published;
         nextCheckpointNanos = options.nanoClock().getAsLong();
         hub.attachLedger(ledger, loaded.getRowCount());

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
     public static final DerivedColumns NONE = new DerivedColumns(Map.of());
 
-private static final List<String> TYPES = List.of("character varying(9)", "text", "integer", "bigint");
+    private static final List<String> TYPES = List.of("character varying(9)", "text", "integer", "bigint");
 
     /** Adds, drops, retypes or replaces a column of one table, or changes its initial value. Names and ids are reused. */
     public DerivedColumns changeColumn(RandomGenerator random, int tableCount) {
@@ -40,15 +40,9 @@ private static final List<String> TYPES = List.of("character varying(9)", "text"
             columns.add(columns.removeLast().withInitialValue(initialValue));
         } else if (!columns.removeIf(column -> column.name().equals(name)) || random.nextInt(3) == 0) {
             int type = random.nextInt(TYPES.size());
-boolean isText = type < 2;
+            boolean isText = type < 2;
             columns.add(new Column(
-                    id,
-                    name,
-                    isText ? ValueKind.TEXT : ValueKind.INTEGER,
-                    0,
-                    TYPES.get(type),
-                    false,
-                    initialValue));
+                    id, name, isText ? ValueKind.TEXT : ValueKind.INTEGER, 0, TYPES.get(type), false, initialValue));
         }
         Map<Integer, List<Column>> changed = new HashMap<>(columnsByTable);
         changed.put(table, columns);

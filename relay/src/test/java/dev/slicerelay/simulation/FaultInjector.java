@@ -63,7 +63,7 @@ final class FaultInjector {
             }
         });
         addFault(3, "key graph change", (_, _) -> source.replaceRules());
-addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
+        addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
         addFault(1, "source restart", (_, _) -> source.startEpoch());
         addFault(1, "source restore", (_, _) -> {
             source.restoreBackup();

@@ -99,10 +99,10 @@ final class ModelSource {
     }
 
     void replaceRules() {
-changeDefinition(0);
-}
+        changeDefinition(0);
+    }
 
-void changeColumn() {
+    void changeColumn() {
         changeDefinition(3);
     }
 

@@ -114,10 +114,11 @@ final class PromiseChecker {
     }
 
     boolean isGraphChange(Position from, Position to) {
-return !from.equals(Position.NONE) && !source.getState(from).definition.hasSameGraph(source.getState(to).definition);
-}
+        return !from.equals(Position.NONE)
+                && !source.getState(from).definition.hasSameGraph(source.getState(to).definition);
+    }
 
-/** P2: an office moves only forward in one history, unless an operator has accepted another. */
+    /** P2: an office moves only forward in one history, unless an operator has accepted another. */
     private void checkTransition(SourceState from, SourceState to) {
         boolean isForward = to.descendsFrom(from);
         requirePromise(

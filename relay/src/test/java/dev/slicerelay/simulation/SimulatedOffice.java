@@ -206,7 +206,9 @@ final class SimulatedOffice implements OfficeSession.Listener {
             case LIVE -> environment.recordCoverage(CoveragePoint.LIVE_DELIVERY);
             case CATCHING_UP ->
                 environment.recordCoverage(
-                        startsBeforeOpen && !relay.wasRebuilt() ? CoveragePoint.CATCH_UP_FROM_REOPENED_LOG : CoveragePoint.CATCH_UP);
+                        startsBeforeOpen && !relay.wasRebuilt()
+                                ? CoveragePoint.CATCH_UP_FROM_REOPENED_LOG
+                                : CoveragePoint.CATCH_UP);
             case RECONCILING ->
                 environment.recordCoverage(
                         !startsBeforeOpen && age.compareTo(relay.ledgerOptions.logRetention()) > 0

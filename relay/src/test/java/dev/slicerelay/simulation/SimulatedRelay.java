@@ -34,7 +34,7 @@ final class SimulatedRelay {
     private Position position = Position.NONE;
     private long openedHorizon;
     private boolean wasRebuilt;
-private boolean isPolling = true;
+    private boolean isPolling = true;
 
     /** The state that a crash loses. */
     record Instance(SimulatedProcess process, DeliveryHub hub, Replica replica) {}
@@ -75,9 +75,11 @@ private boolean isPolling = true;
         return openedHorizon;
     }
 
-    boolean wasRebuilt() { return wasRebuilt; }
+    boolean wasRebuilt() {
+        return wasRebuilt;
+    }
 
-void startIfStopped() {
+    void startIfStopped() {
         if (instance.process().isAlive()) {
             return;
         }
@@ -85,7 +87,7 @@ void startIfStopped() {
         position = instance.replica().openCheckpoint(source.getHead().definition);
         openedHorizon = position.horizon();
         wasRebuilt = false;
-environment.traceEvent(name + " starts at " + position);
+        environment.traceEvent(name + " starts at " + position);
         environment.recordCoverageIf(openedHorizon > 0, CoveragePoint.RELAY_REOPENED_CHECKPOINT);
         writeCheckpoint();
         schedulePoll();
@@ -174,7 +176,7 @@ environment.traceEvent(name + " starts at " + position);
         environment.traceEvent(name + " rebuilds");
         instance.replica().beginRebuild(head.definition);
         disk.markRebuilt();
-wasRebuilt = true;
+        wasRebuilt = true;
         head.rows.forEach((key, image) -> instance.replica().loadRows(key.table(), List.of(image)));
         commitState(head);
         openedHorizon = position.horizon();

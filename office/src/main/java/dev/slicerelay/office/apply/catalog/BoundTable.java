@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.catalog;
 
-import java.util.stream.Stream;
-
 import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
@@ -20,6 +18,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A replicated table together with its local definition and references. {@link BoundSchema} completes it. */
@@ -211,12 +210,15 @@ public final class BoundTable {
     }
 
     /** Returns whether any of {@code columns} is at either end of a foreign key. */
-public boolean hasLinkedColumn(BitSet columns) {
-return Stream.concat(parentLinks.stream().map(ParentLink::lookup), childLinks.stream().map(ChildLink::lookup))
-.flatMap(lookup -> lookup.matches().stream()).anyMatch(match -> columns.get(match.valueIndex()));
-}
+    public boolean hasLinkedColumn(BitSet columns) {
+        return Stream.concat(
+                        parentLinks.stream().map(ParentLink::lookup),
+                        childLinks.stream().map(ChildLink::lookup))
+                .flatMap(lookup -> lookup.matches().stream())
+                .anyMatch(match -> columns.get(match.valueIndex()));
+    }
 
-public List<ParentLink> getParentLinks() {
+    public List<ParentLink> getParentLinks() {
         return parentLinks;
     }
 

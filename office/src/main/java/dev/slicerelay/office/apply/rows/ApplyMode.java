@@ -9,8 +9,8 @@ public enum ApplyMode {
     /** Bulk statements with no savepoints, wherever the database's own foreign keys are a sufficient check. */
     DIRECT,
     /** As {@link #DIRECT} for the updates that change neither end of a foreign key, and as {@link #CHECKED} for other rows. */
-MIGRATING,
-/** References are checked before each write, and savepoints isolate refused rows. */
+    MIGRATING,
+    /** References are checked before each write, and savepoints isolate refused rows. */
     CHECKED,
     /** As {@link #CHECKED}, and local constraints that would fail the whole transaction fail one statement instead. */
     IMMEDIATE,

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import java.util.BitSet;
-
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
@@ -21,6 +19,7 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -133,11 +132,12 @@ public final class ChangeApplier {
     }
 
     private boolean isDirect(BoundTable table, Message.Chunk chunk) {
-BitSet changedColumns = chunk.changedColumns();
-return mode == ApplyMode.DIRECT || (mode == ApplyMode.MIGRATING && changedColumns != null && !table.hasLinkedColumn(changedColumns));
-}
+        BitSet changedColumns = chunk.changedColumns();
+        return mode == ApplyMode.DIRECT
+                || (mode == ApplyMode.MIGRATING && changedColumns != null && !table.hasLinkedColumn(changedColumns));
+    }
 
-/** Tries definitely blocked changes again. */
+    /** Tries definitely blocked changes again. */
     public void retryChanges(List<Change> changes) throws SQLException {
         for (Change change : changes) {
             change.savedPendingCause = change.pendingCause;

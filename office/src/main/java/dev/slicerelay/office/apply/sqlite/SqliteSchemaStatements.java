@@ -180,15 +180,16 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     /** Later inserts omit the column, and would store its initial value. */
-@Override
-public void clearColumn(TableName table, String columnName) throws SQLException {
-super.clearColumn(table, columnName);
-SqliteTableDefinition definition = readDefinition(table);
-definition.removeDefault(columnName);
-writeDefinitions(Map.of(table, definition));
-}
+    @Override
+    public void clearColumn(TableName table, String columnName) throws SQLException {
+        super.clearColumn(table, columnName);
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.removeDefault(columnName);
+        writeDefinitions(Map.of(table, definition));
+    }
 
-@Override public void watchWrites(TableName table) {
+    @Override
+    public void watchWrites(TableName table) {
         // PRAGMA data_version covers the whole file.
     }
 

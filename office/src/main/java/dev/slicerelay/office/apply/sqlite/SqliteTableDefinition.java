@@ -123,23 +123,29 @@ final class SqliteTableDefinition {
     }
 
     /** Removes the column's DEFAULT if that is its last constraint, as in a column that a migration added. */
-void removeDefault(String columnName) {
-List<String> tokens = findColumn(columnName);
-int start = findKeyword(tokens, "DEFAULT");
-if (start > 0 && findKeyword(tokens, "REFERENCES") < 0 && tokens.stream().skip(start + 1L).map(SqliteTableDefinition::toKeyword).noneMatch(COLUMN_CONSTRAINT_KEYWORDS::contains)) {
-tokens.subList(start, tokens.size()).clear();
-}
-}
+    void removeDefault(String columnName) {
+        List<String> tokens = findColumn(columnName);
+        int start = findKeyword(tokens, "DEFAULT");
+        if (start > 0
+                && findKeyword(tokens, "REFERENCES") < 0
+                && tokens.stream()
+                        .skip(start + 1L)
+                        .map(SqliteTableDefinition::toKeyword)
+                        .noneMatch(COLUMN_CONSTRAINT_KEYWORDS::contains)) {
+            tokens.subList(start, tokens.size()).clear();
+        }
+    }
 
-private List<String> findColumn(String columnName) { return elements.stream()
+    private List<String> findColumn(String columnName) {
+        return elements.stream()
                 .filter(element -> SqliteDialect.NAME_ORDER.compare(unquoteName(element.getFirst()), columnName) == 0)
                 .findFirst()
                 .orElseThrow();
-        }
+    }
 
-void setColumnType(String columnName, String type) {
-List<String> tokens = findColumn(columnName);
-int collation = findKeyword(tokens, "COLLATE");
+    void setColumnType(String columnName, String type) {
+        List<String> tokens = findColumn(columnName);
+        int collation = findKeyword(tokens, "COLLATE");
         if (collation > 0 && toKeyword(tokens.get(collation + 1)).equals("RTRIM")) {
             tokens.subList(collation, collation + 2).clear();
         }
