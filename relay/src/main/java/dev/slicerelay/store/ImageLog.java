@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import java.util.function.IntFunction;
+
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
@@ -142,15 +144,14 @@ final class ImageLog implements RowImages, AutoCloseable {
         return address;
     }
 
-    /** Writes the first versions of consecutive rows and returns their addresses. Concurrent calls write distinct segments. */
-    long[] loadRecords(int owner, int firstRow, List<byte[]> images) {
+    /** Writes {@code recordCount} records and returns their addresses. Concurrent calls write distinct segments. */ long[] loadRecords(int recordCount, IntFunction<LogRecord> records) {
         LogAppender loadAppender =
                 Objects.requireNonNullElseGet(idleLoadAppenders.poll(), () -> new LogAppender(this::createSegment));
         try {
-            long[] addresses = new long[images.size()];
+            long[] addresses = new long[recordCount];
             for (int index = 0; index < addresses.length; index++) {
                 addresses[index] =
-                        loadAppender.appendRecord(new LogRecord(owner, firstRow + index, 0, 0, images.get(index)));
+                        loadAppender.appendRecord(records.apply(index));
             }
             loadAppender.flushBuffer();
             return addresses;

@@ -1,5 +1,8 @@
 package dev.slicerelay.store;
 
+import java.util.stream.LongStream;
+import java.util.function.Supplier;
+
 import dev.slicerelay.model.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndex {
     public static final int NOT_FOUND = -1;
 
-    private static final long HAS_ROW = 1L << 63;
+    private static final int CONVERTED_IDS_PER_TASK = 1 << 16;
+private static final long HAS_ROW = 1L << 63;
     private static final long KEY_ONLY = 1L << 62;
     private static final long QUEUED = 1L << 61;
     /** The id was retired again while queued, so its queue entry has too early a horizon. */
@@ -172,7 +176,7 @@ public final class KeyIndex {
             }
             rowCount.getAndAdd(hashes.length);
         }
-        long[] addresses = log.loadRecords(owner, firstId, images);
+        long[] addresses = log.loadRecords(images.size(), index -> new LogRecord(owner, firstId + index, 0, 0, images.get(index)));
         synchronized (entries) {
             for (int index = 0; index < addresses.length; index++) {
                 entries.setLong((long) firstId + index, HAS_ROW | addresses[index]);
@@ -217,16 +221,28 @@ public final class KeyIndex {
     }
 
     /** Replaces each image, also the last one of a deleted row, with one that has the same key and horizons. */
-    public void convertImages(UnaryOperator<byte[]> converter) {
-        for (int id = 0; id < getIdLimit(); id++) {
-            long entry = entries.getLong(id);
-            if ((entry & ADDRESS_MASK) != 0 && (entry & KEY_ONLY) == 0) {
-                LogRecord record = log.readRecord(entry & ADDRESS_MASK);
-                byte[] image = converter.apply(record.payload());
-                replaceAddress(
-                        id,
-                        log.appendRecord(
-                                new LogRecord(owner, id, record.changedHorizon(), record.createdHorizon(), image)));
+    public void convertImages(Supplier<UnaryOperator<byte[]>> converters) {
+        ParallelTasks.runTasks(Math.ceilDiv(getIdLimit(), CONVERTED_IDS_PER_TASK), task -> convertRange(task * CONVERTED_IDS_PER_TASK, converters.get()));
+    }
+
+    private void convertRange(int firstId, UnaryOperator<byte[]> converter) {
+        long[] oldAddresses;
+        synchronized (entries) {
+            oldAddresses = LongStream.range(firstId, Math.min(getIdLimit(), (long) firstId + CONVERTED_IDS_PER_TASK))
+                    .map(entries::getLong)
+                    .filter(entry -> (entry & ADDRESS_MASK) != 0 && (entry & KEY_ONLY) == 0)
+                    .map(entry -> entry & ADDRESS_MASK)
+                    .toArray();
+        }
+        int[] ids = new int[oldAddresses.length];
+        long[] addresses = log.loadRecords(ids.length, index -> {
+            LogRecord record = log.readRecord(oldAddresses[index]);
+            ids[index] = record.row();
+            return new LogRecord(owner, record.row(), record.changedHorizon(), record.createdHorizon(), converter.apply(record.payload()));
+        });
+        synchronized (entries) {
+            for (int index = 0; index < ids.length; index++) {
+                replaceAddress(ids[index], addresses[index]);
             }
         }
     }
