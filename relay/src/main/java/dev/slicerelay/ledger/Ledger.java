@@ -134,8 +134,7 @@ public final class Ledger {
     public StoreSummary summarizeStore() {
         StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
         try {
-            summary.writeBatches(slices, window, lastConversionHorizon);
-            summary.writeRows(slices);
+            summary.writeStore(slices, window, lastConversionHorizon);
             return summary;
         } catch (RuntimeException e) {
             summary.close();

@@ -72,17 +72,15 @@ final class StoreComparison {
                 (oldTable, key, horizon, concerned, holders) -> addChanges(
                         newTablesByOld.getOrDefault(oldTable, Slices.NOT_FOUND),
                         List.of(new ChangedKeys.Change(key, horizon, concerned, holders))));
-        newTablesByOld.forEach(this::compareTable);
+        List<StoreSummary.Block> blocks = summary.getRowBlocks();
+List<BitSet> matchedRows = schema.tables().stream().map(_ -> new BitSet()).toList();
+ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), matchedRows));
+ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matchedRows.get(table)));
         return new RebuildDifference(
                 Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), buildHorizon);
     }
 
-    private void compareTable(int oldTable, int table) {
-        List<StoreSummary.Block> blocks = summary.getRowBlocks().stream()
-                .filter(block -> block.table() == oldTable)
-                .toList();
-        BitSet matchedRows = new BitSet();
-        ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), table, matchedRows));
+    private void addUnmatchedRows(int table, BitSet matchedRows) {
         int rowLimit = slices.getRowLimit(table);
         for (int row = matchedRows.nextClearBit(0);
                 row < rowLimit && changedKeys.containsKey(table);
@@ -100,7 +98,8 @@ final class StoreComparison {
         }
     }
 
-    private void compareBlock(StoreSummary.Block block, int table, BitSet matchedRows) {
+    private void compareBlock(StoreSummary.Block block, List<BitSet> matchedRows) {
+int table = newTablesByOld.getOrDefault(block.table(), Slices.NOT_FOUND);
         if (!changedKeys.containsKey(table)) {
             return;
         }
@@ -108,7 +107,7 @@ final class StoreComparison {
         summary.scanRows(block, slotMap, comparison);
         addChanges(table, comparison.changes);
         synchronized (matchedRows) {
-            comparison.rows.forEach((int row) -> matchedRows.set(row));
+            comparison.rows.forEach((int row) -> matchedRows.get(table).set(row));
         }
     }
 

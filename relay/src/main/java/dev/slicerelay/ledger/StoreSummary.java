@@ -1,5 +1,7 @@
 package dev.slicerelay.ledger;
 
+import java.util.stream.IntStream;
+
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
@@ -50,15 +52,13 @@ public final class StoreSummary implements AutoCloseable {
         this.storage = storage;
     }
 
-    /** Adds all rows of {@code slices}. The caller excludes the writer. */
-    void writeRows(Slices slices) {
-        for (int index = 0; index < schema.tables().size(); index++) {
-            int table = index;
-            ParallelTasks.runTasks(
-                    Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT),
-                    range -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT));
-        }
-    }
+    /** Adds all rows, and the last batches of {@code window} back to {@code minHorizon} at most. The caller excludes the writer. */
+void writeStore(Slices slices, BatchWindow window, long minHorizon) {
+List<Runnable> tasks = new ArrayList<>(List.of(() -> writeBatches(slices, window, minHorizon)));
+for (int index = 0; index < schema.tables().size(); index++) { int table = index;
+IntStream.range(0, Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT)).forEach(range -> tasks.add(() -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT))); }
+ParallelTasks.runTasks(tasks.size(), task -> tasks.get(task).run());
+}
 
     private void writeRange(Slices slices, int table, int firstRow) {
         ByteWriter output = new ByteWriter();
@@ -88,8 +88,7 @@ public final class StoreSummary implements AutoCloseable {
         }
     }
 
-    /** Adds the last batches of {@code window}, back to {@code minHorizon} at most. */
-    void writeBatches(Slices slices, BatchWindow window, long minHorizon) {
+    private void writeBatches(Slices slices, BatchWindow window, long minHorizon) {
         Batch batch = window.getHead();
         long entryCount = 0;
         while (true) {
@@ -197,24 +196,28 @@ public final class StoreSummary implements AutoCloseable {
         }
     }
 
-    /** Writes the difference of each slot from the previous one, and then 0. */
+    /** Writes the only slot, or else a bitmap. */
     private static void writeSlots(BitSet slots, ByteWriter output) {
-        int previous = -1;
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            output.writeVarint((long) slot - previous);
-            previous = slot;
+        boolean isSingleton = slots.cardinality() == 1;
+        output.writeBoolean(isSingleton);
+        if (isSingleton) {
+            output.writeVarint(slots.length() - 1L);
+        } else {
+            output.writeBytes(slots.toByteArray());
         }
-        output.writeVarint(0);
     }
 
     private static BitSet readSlots(ByteReader input, int[] slotMap) {
         BitSet slots = new BitSet();
-        int slot = -1;
-        for (long step = input.readVarint(); step > 0; step = input.readVarint()) {
-            slot += (int) step;
-            if (slotMap[slot] >= 0) {
-                slots.set(slotMap[slot]);
+        IntConsumer addSlot = oldSlot -> {
+            if (slotMap[oldSlot] >= 0) {
+                slots.set(slotMap[oldSlot]);
             }
+        };
+        if (input.readBoolean()) {
+            addSlot.accept((int) input.readVarint());
+        } else {
+            BitSet.valueOf(input.readBytes()).stream().forEach(addSlot);
         }
         return slots;
     }
