@@ -1,10 +1,9 @@
 package dev.slicerelay.closure;
 
-import java.util.Map;
-
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
+import java.util.Map;
 
 /**
  * Read access to the rows and their office sets at the last committed horizon.

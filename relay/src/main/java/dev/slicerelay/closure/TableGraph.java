@@ -1,9 +1,5 @@
 package dev.slicerelay.closure;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import dev.slicerelay.store.ParallelTasks;
-
 import static dev.slicerelay.store.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
@@ -15,11 +11,14 @@ import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +61,8 @@ final class TableGraph {
     private RowReader reader;
     private RowReader oldReader;
 
-/** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
-private boolean isReplaced;
+    /** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
+    private boolean isReplaced;
 
     TableGraph(int tableIndex, Table table, Storage storage) {
         this.tableIndex = tableIndex;
@@ -151,42 +150,51 @@ private boolean isReplaced;
     }
 
     void applyQueuedWrites(Prefetcher prefetcher) {
-int[][] unchangedRows = new int[isReplaced ? Math.ceilDiv(queuedKeys.size(), Prefetcher.GROUP_SIZE) : 0][];
-if (isReplaced) {
-ParallelTasks.runTasks(unchangedRows.length, group -> unchangedRows[group] = findUnchangedRows(group * Prefetcher.GROUP_SIZE));
-}
+        int[][] unchangedRows = new int[isReplaced ? Math.ceilDiv(queuedKeys.size(), Prefetcher.GROUP_SIZE) : 0][];
+        if (isReplaced) {
+            ParallelTasks.runTasks(
+                    unchangedRows.length,
+                    group -> unchangedRows[group] = findUnchangedRows(group * Prefetcher.GROUP_SIZE));
+        }
         for (int start = 0; start < queuedKeys.size(); start += Prefetcher.GROUP_SIZE) {
             int end = Math.min(queuedKeys.size(), start + Prefetcher.GROUP_SIZE);
             if (!isReplaced || !keepRows(unchangedRows[start / Prefetcher.GROUP_SIZE], end - start)) {
-applyWrites(queuedKeys.subList(start, end), queuedImages.subList(start, end), prefetcher);
-}
+                applyWrites(queuedKeys.subList(start, end), queuedImages.subList(start, end), prefetcher);
+            }
         }
         queuedKeys.clear();
         queuedImages.clear();
     }
 
     /** Returns the rows that already have the images of the group of writes from {@code start}. It changes no state. */
-private int[] findUnchangedRows(int start) {
-RowReader keyReader = new RowReader(table.columns());
-List<byte[]> images = queuedImages.subList(start, Math.min(queuedImages.size(), start + Prefetcher.GROUP_SIZE)).stream().filter(Objects::nonNull).map(Objects::<byte[]>requireNonNull).toList();
-List<byte @Nullable []> keys = new ArrayList<>();
-images.forEach(image -> keys.add(RowWriter.encodeKey(table, keyReader.wrap(image))));
-int[] rows = index.findIds(keys);
-return IntStream.range(0, rows.length)
-.filter(write -> rows[write] != KeyIndex.NOT_FOUND && index.getAddress(rows[write]) != ABSENT && Arrays.equals(readImage(rows[write]), images.get(write)))
-.map(write -> rows[write]).toArray();
-}
+    private int[] findUnchangedRows(int start) {
+        RowReader keyReader = new RowReader(table.columns());
+        List<byte[]> images =
+                queuedImages.subList(start, Math.min(queuedImages.size(), start + Prefetcher.GROUP_SIZE)).stream()
+                        .filter(Objects::nonNull)
+                        .map(Objects::<byte[]>requireNonNull)
+                        .toList();
+        List<byte @Nullable []> keys = new ArrayList<>();
+        images.forEach(image -> keys.add(RowWriter.encodeKey(table, keyReader.wrap(image))));
+        int[] rows = index.findIds(keys);
+        return IntStream.range(0, rows.length)
+                .filter(write -> rows[write] != KeyIndex.NOT_FOUND
+                        && index.getAddress(rows[write]) != ABSENT
+                        && Arrays.equals(readImage(rows[write]), images.get(write)))
+                .map(write -> rows[write])
+                .toArray();
+    }
 
-/** Applies a group of {@code writeCount} writes, if all of them name {@code unchangedRows} that the batch has not written. */
-private boolean keepRows(int[] unchangedRows, int writeCount) {
-if (unchangedRows.length < writeCount || Arrays.stream(unchangedRows).anyMatch(changes.rows::contains)) {
-return false;
-}
-Arrays.stream(unchangedRows).forEach(deletedRows::remove);
-return true;
-}
+    /** Applies a group of {@code writeCount} writes, if all of them name {@code unchangedRows} that the batch has not written. */
+    private boolean keepRows(int[] unchangedRows, int writeCount) {
+        if (unchangedRows.length < writeCount || Arrays.stream(unchangedRows).anyMatch(changes.rows::contains)) {
+            return false;
+        }
+        Arrays.stream(unchangedRows).forEach(deletedRows::remove);
+        return true;
+    }
 
-private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> images, Prefetcher prefetcher) {
+    private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> images, Prefetcher prefetcher) {
         for (int write = 0; write < keys.size(); write++) {
             byte[] image = images.get(write);
             if (image != null) {
@@ -220,7 +228,7 @@ private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> i
     }
 
     void deleteAllRows() {
-isReplaced = true;
+        isReplaced = true;
         for (int row = 0; row < getRowLimit(); row++) {
             deletedRows.add(row);
         }
@@ -228,7 +236,7 @@ isReplaced = true;
 
     /** Deletes the rows for which a delete was the batch's last write. */
     void applyDeletes() {
-isReplaced = false;
+        isReplaced = false;
         deletedRows.drain(row -> {
             if (index.getAddress(row) != ABSENT) {
                 changes.recordRow(row, index.getAddress(row), sliceLayer.getSet(row));

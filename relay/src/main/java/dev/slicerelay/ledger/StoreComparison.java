@@ -73,9 +73,10 @@ final class StoreComparison {
                         newTablesByOld.getOrDefault(oldTable, Slices.NOT_FOUND),
                         List.of(new ChangedKeys.Change(key, horizon, concerned, holders))));
         List<StoreSummary.Block> blocks = summary.getRowBlocks();
-List<BitSet> matchedRows = schema.tables().stream().map(_ -> new BitSet()).toList();
-ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), matchedRows));
-ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matchedRows.get(table)));
+        List<BitSet> matchedRows =
+                schema.tables().stream().map(_ -> new BitSet()).toList();
+        ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), matchedRows));
+        ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matchedRows.get(table)));
         return new RebuildDifference(
                 Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), buildHorizon);
     }
@@ -99,7 +100,7 @@ ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matc
     }
 
     private void compareBlock(StoreSummary.Block block, List<BitSet> matchedRows) {
-int table = newTablesByOld.getOrDefault(block.table(), Slices.NOT_FOUND);
+        int table = newTablesByOld.getOrDefault(block.table(), Slices.NOT_FOUND);
         if (!changedKeys.containsKey(table)) {
             return;
         }

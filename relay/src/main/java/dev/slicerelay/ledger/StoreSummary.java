@@ -1,6 +1,6 @@
 package dev.slicerelay.ledger;
 
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The key, hash and offices of each row of a store that is about to be rebuilt, and the keys that its last batches changed,
@@ -53,12 +54,15 @@ public final class StoreSummary implements AutoCloseable {
     }
 
     /** Adds all rows, and the last batches of {@code window} back to {@code minHorizon} at most. The caller excludes the writer. */
-void writeStore(Slices slices, BatchWindow window, long minHorizon) {
-List<Runnable> tasks = new ArrayList<>(List.of(() -> writeBatches(slices, window, minHorizon)));
-for (int index = 0; index < schema.tables().size(); index++) { int table = index;
-IntStream.range(0, Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT)).forEach(range -> tasks.add(() -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT))); }
-ParallelTasks.runTasks(tasks.size(), task -> tasks.get(task).run());
-}
+    void writeStore(Slices slices, BatchWindow window, long minHorizon) {
+        List<Runnable> tasks = new ArrayList<>(List.of(() -> writeBatches(slices, window, minHorizon)));
+        for (int index = 0; index < schema.tables().size(); index++) {
+            int table = index;
+            IntStream.range(0, Math.ceilDiv(slices.getRowLimit(table), SliceView.RANGE_ROW_COUNT))
+                    .forEach(range -> tasks.add(() -> writeRange(slices, table, range * SliceView.RANGE_ROW_COUNT)));
+        }
+        ParallelTasks.runTasks(tasks.size(), task -> tasks.get(task).run());
+    }
 
     private void writeRange(Slices slices, int table, int firstRow) {
         ByteWriter output = new ByteWriter();

@@ -1,7 +1,5 @@
 package dev.slicerelay.store;
 
-import java.util.function.IntFunction;
-
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -144,14 +143,14 @@ final class ImageLog implements RowImages, AutoCloseable {
         return address;
     }
 
-    /** Writes {@code recordCount} records and returns their addresses. Concurrent calls write distinct segments. */ long[] loadRecords(int recordCount, IntFunction<LogRecord> records) {
+    /** Writes {@code recordCount} records and returns their addresses. Concurrent calls write distinct segments. */
+    long[] loadRecords(int recordCount, IntFunction<LogRecord> records) {
         LogAppender loadAppender =
                 Objects.requireNonNullElseGet(idleLoadAppenders.poll(), () -> new LogAppender(this::createSegment));
         try {
             long[] addresses = new long[recordCount];
             for (int index = 0; index < addresses.length; index++) {
-                addresses[index] =
-                        loadAppender.appendRecord(records.apply(index));
+                addresses[index] = loadAppender.appendRecord(records.apply(index));
             }
             loadAppender.flushBuffer();
             return addresses;

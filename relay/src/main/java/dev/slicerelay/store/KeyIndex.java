@@ -1,14 +1,13 @@
 package dev.slicerelay.store;
 
-import java.util.stream.LongStream;
-import java.util.function.Supplier;
-
 import dev.slicerelay.model.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ public final class KeyIndex {
     public static final int NOT_FOUND = -1;
 
     private static final int CONVERTED_IDS_PER_TASK = 1 << 16;
-private static final long HAS_ROW = 1L << 63;
+    private static final long HAS_ROW = 1L << 63;
     private static final long KEY_ONLY = 1L << 62;
     private static final long QUEUED = 1L << 61;
     /** The id was retired again while queued, so its queue entry has too early a horizon. */
@@ -176,7 +175,8 @@ private static final long HAS_ROW = 1L << 63;
             }
             rowCount.getAndAdd(hashes.length);
         }
-        long[] addresses = log.loadRecords(images.size(), index -> new LogRecord(owner, firstId + index, 0, 0, images.get(index)));
+        long[] addresses =
+                log.loadRecords(images.size(), index -> new LogRecord(owner, firstId + index, 0, 0, images.get(index)));
         synchronized (entries) {
             for (int index = 0; index < addresses.length; index++) {
                 entries.setLong((long) firstId + index, HAS_ROW | addresses[index]);
@@ -222,7 +222,9 @@ private static final long HAS_ROW = 1L << 63;
 
     /** Replaces each image, also the last one of a deleted row, with one that has the same key and horizons. */
     public void convertImages(Supplier<UnaryOperator<byte[]>> converters) {
-        ParallelTasks.runTasks(Math.ceilDiv(getIdLimit(), CONVERTED_IDS_PER_TASK), task -> convertRange(task * CONVERTED_IDS_PER_TASK, converters.get()));
+        ParallelTasks.runTasks(
+                Math.ceilDiv(getIdLimit(), CONVERTED_IDS_PER_TASK),
+                task -> convertRange(task * CONVERTED_IDS_PER_TASK, converters.get()));
     }
 
     private void convertRange(int firstId, UnaryOperator<byte[]> converter) {
@@ -238,7 +240,12 @@ private static final long HAS_ROW = 1L << 63;
         long[] addresses = log.loadRecords(ids.length, index -> {
             LogRecord record = log.readRecord(oldAddresses[index]);
             ids[index] = record.row();
-            return new LogRecord(owner, record.row(), record.changedHorizon(), record.createdHorizon(), converter.apply(record.payload()));
+            return new LogRecord(
+                    owner,
+                    record.row(),
+                    record.changedHorizon(),
+                    record.createdHorizon(),
+                    converter.apply(record.payload()));
         });
         synchronized (entries) {
             for (int index = 0; index < ids.length; index++) {
