@@ -1,7 +1,5 @@
 package dev.slicerelay.ledger;
 
-import java.util.function.IntConsumer;
-
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
@@ -15,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
