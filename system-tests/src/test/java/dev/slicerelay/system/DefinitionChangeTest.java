@@ -128,7 +128,7 @@ final class DefinitionChangeTest {
     }
 
     @Test
-    void darkOfficesGetInitialValuesThatRewriteRemovedFromCatalog() {
+    void offlineOfficesGetInitialValuesThatRewriteRemovedFromCatalog() {
         fixture.startCluster(RULES, 1);
         fixture.stopOfflineOffices();
         fixture.applyChanges(

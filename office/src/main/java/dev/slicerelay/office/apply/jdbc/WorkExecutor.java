@@ -94,7 +94,7 @@ final class WorkExecutor {
         ChangeApplier applier =
                 new ChangeApplier(dialect, bound, work.pending(), mode, migration::createPostponedIndexes);
         if (!sameSchema) {
-            applier.applyChunks(migration.readInitialUpdates(bound), 0, 0);
+            migration.scanInitialUpdates(bound, chunk -> applier.applyChunks(List.of(chunk), 0, 0));
         }
         applyRows(work, applier);
         if (!sameSchema) {

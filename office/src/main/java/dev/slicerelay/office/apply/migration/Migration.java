@@ -134,16 +134,14 @@ public final class Migration {
                                                 && column.column().id() == known.id()));
     }
 
-    /** Returns the updates that must follow {@link #prepareTables} and precede the delivery's rows. */
-    public List<Message.Chunk> readInitialUpdates(BoundSchema bound) throws SQLException {
-        List<Message.Chunk> chunks = new ArrayList<>();
+    /** Visits the updates that must follow {@link #prepareTables} and precede the delivery's rows. */
+    public void scanInitialUpdates(BoundSchema bound, SqlSession.SqlConsumer<Message.Chunk> consumer)
+            throws SQLException {
         for (Map.Entry<Integer, Map<Integer, String>> entry : unwrittenValuesByTable.entrySet()) {
             if (!entry.getValue().isEmpty()) {
-                chunks.addAll(InitialValueUpdates.readUpdates(
-                        session, schema, bound.getTable(entry.getKey()), entry.getValue()));
+                InitialValueUpdates.scanUpdates(dialect, bound.getTable(entry.getKey()), entry.getValue(), consumer);
             }
         }
-        return chunks;
     }
 
     public void createPostponedIndexes() throws SQLException {
