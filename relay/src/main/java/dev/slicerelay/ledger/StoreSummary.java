@@ -105,7 +105,10 @@ public final class StoreSummary implements AutoCloseable {
                     || changes.getToggledSlots().length > 0) {
                 return;
             }
-            batchBlocks.addFirst(storage.writeBytes(encodeChanges(slices, changes)));
+            byte[] block = encodeChanges(slices, changes);
+            synchronized (storage) {
+                batchBlocks.addFirst(storage.writeBytes(block));
+            }
             batch = previous;
         }
     }
