@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class RefusalTest extends OfficeTestBase {
     @Test
+    void reportsTheEffectOfEachRefusedOperation() throws SQLException {
+        office.deliverChanges("+product|1|a|Apple|null", "+product|2|b|Bean|null");
+        for (String event : List.of("INSERT", "UPDATE", "DELETE")) {
+            office.addRefusal("product", event, "true");
+        }
+        office.deliverChanges("-product|1", "~product|2|b|Beet|null", "+product|3|c|Corn|null");
+
+        assertThat(office.readEntries())
+                .extracting(entry -> entry.key() + " " + entry.effect())
+                .containsExactlyInAnyOrder("[1] EXTRA", "[2] OUTDATED", "[3] MISSING");
+    }
+
+    @Test
     void parksInsertAndHoldsChildrenUntilTheCauseIsRemoved() throws SQLException {
         office.deliverChanges("+product|9|z|Leaving|null");
         office.addRefusal("product", "INSERT", "new.name = 'Bad'");
