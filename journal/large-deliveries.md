@@ -1,5 +1,7 @@
 # Large deliveries at SQLite offices
 
+[gainer-profile.md](gainer-profile.md) and [page-size.md](page-size.md) continue this entry with a more precise method.
+
 ## Problem
 
 A move took 36 s on the fleet, although a microbenchmark gave 3.3 s for each of a machine's 25 gainers on 8 cores. Losers took

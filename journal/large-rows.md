@@ -46,3 +46,23 @@ Two slow paths appeared on the way:
 - The parked image was in the middle of the exception table, and SQLite reads a whole value to reach a later column. Each report of
   the exception list therefore read every image. With the image last, the retry of 170 rows of 10 MB
   ended after 106 s. Before, it was unfinished after 114 s. The remainder was not profiled.
+
+## Measured again
+
+The peaks above did not recur in ten runs of the same sequence with 1 MB rows and SQLite, whose highest was 106 MiB. No memory bound
+had changed since they were recorded. Those runs probably had the heap limiter that polled, instead of waking at each collection;
+that was not checked. The live heap is 8 to 13 MiB.
+
+| Peak resident MiB, one run each | First load | Insert and `verify` | Refused update | Retry | Repair |
+|---|---|---|---|---|---|
+| 1,000 of 1 MB, SQLite | 89 | 93 | 103 | 96 | 99 |
+| 1,000 of 1 MiB, SQLite | 88 | 91 | 106 | 95 | 101 |
+| 1,000 of 1 MB, PostgreSQL | 85 | 93 | 108 | 113 | 116 |
+| 30 of 10 MB, SQLite | 183 | 211 | 242 | 231 | 223 |
+
+The limiter already runs a full collection of about 25 ms for every few rows, so its threshold was not lowered.
+
+**The slow retry was quadratic.** SQLite also reads a whole value to evaluate `image IS NULL` in a result column, and the exception
+list is read again after each retry step. `length(image) IS NULL` reads only the record's header. In alternating runs, retrying
+300 rows of 1 MB took 14, 12 and 11 s instead of 24, 23 and 20 s. 1,000 rows took 29 s; before, on another machine, they were
+unfinished after 120 s.
