@@ -56,7 +56,12 @@ after a restart of all offices took 2.5 and 2.6 cores. The aim of half the CPU w
 
 In the 41.6 s move, nine offices met 1.75 s of silence and reconnected. The median gainer took 14 s, and the last 41 s. Neither
 the silence nor that office's delay is explained. Replaying a resumed transfer into one office took 3.7 s against 2.9 s, so the
-relay's filtering of a resumed transfer is the next suspect.
+relay's filtering of a resumed transfer was the next suspect.
+
+Such silence was later traced to packet loss ([fleet.md](fleet.md)). Reading the code then showed that an office which waited for a
+permit could not reconnect until it had one. It then rolled back and queued again. A cancelled delivery now leaves the queue.
+`relay-kill-in-move` with 30 offices and 24 gainers went from 16.6, 21.6 and 17.1 s to 15.2, 18.5 and 15.9 s, one pair on each of three
+machines. Uninvolved offices' p99 rose from 1.1–1.5 s to 1.2–2.0 s. The 41 s itself was not reproduced.
 
 The final profile of the session's thread: kernel 36%, compiled Java 35%, SQLite 21%, the JVM's runtime 4%, libc 4%. The Java share
 is TLS, sockets and buffers 11%, this project's code 8%, and the driver 3%. No Java method exceeds 0.5%.
@@ -76,6 +81,30 @@ is TLS, sockets and buffers 11%, this project's code 8%, and the driver 3%. No J
 
 The relay's link threads have a flat profile too: encoding 22%, waiting and waking 20%, reading acknowledgements 17%, socket writes
 12%, TLS 10%, planning 6%.
+
+## The interval with few offices
+
+The 160 ms between deliveries were chosen for 187 offices on a machine, and were most of the lag in every smaller installation too.
+The interval is now 0.8 ms for each office, between 40 and 160 ms. It follows the offices that exist and not those connected to
+one relay, so neither a failover nor a further relay changes it.
+
+One pair of runs on each of three 8-core machines, one pair in reverse order:
+
+| `single-host --rows 5000000 --offices 30`, 12,000 changes/s | 160 ms | 40 ms |
+|---|---|---|
+| Median lag | 103–105 ms | 39–40 ms |
+| Lag p99 | 189–199 ms | 88–101 ms |
+| Office cores | 0.91–1.04 | 1.26–1.40 |
+| Office writes | 157–161 MiB/s | 164–169 MiB/s |
+| Move | 11.3, 13.3, 13.9 s | 11.0, 15.3, 13.6 s |
+
+| `peer --rate 4757`, 100 offices | SQLite, 160 ms | 80 ms | PostgreSQL, 160 ms | 80 ms |
+|---|---|---|---|---|
+| Lag p99, ms | 179–181 | 102–103 | 183–189 | 108–136 |
+| Central cores | 0.95–1.04 | 1.09–1.17 | 1.07–1.22 | 1.09–1.20 |
+| Sustainable thousand changes/s | 26.9, 26.9, 22.6 | 22.6, 22.6, 22.6 | 19.0, 16.0, 16.0 | 19.0, 19.0, 19.0 |
+
+The rate moves by one step of its search, in opposite directions for the two databases. Half the lag was judged worth the CPU.
 
 ## A full disk
 
