@@ -51,6 +51,10 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
                WHERE i.inhparent = r.table_id
                ORDER BY c.oid LIMIT 1)), '')
        END AS initial_value,
+       -- Without a relation, pg_get_expr takes no lock.
+       (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
+        WHERE adrelid = a.attrelid AND adnum = a.attnum AND a.attgenerated = ''
+            AND (a.atthasmissing OR a.attrelid IN (SELECT partrelid FROM pg_partitioned_table))) AS declared_default,
        a.attcollation
 FROM resolved r
 JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
