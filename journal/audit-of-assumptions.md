@@ -108,6 +108,7 @@ failed before it on a real database, except the driver version.
 | `tcpKeepAlive` detects a lost server. | `ConnectionFactoryImpl` | It keeps the system's idle time. The office has no socket timeout, and its timer was at 7,200 s. | A socket factory sets 15 s. |
 | Row-level security hides a table's values. | `aclchk.c` | `pg_read_all_data` reads TOAST tables, which held change records and exception lists. | [Both are stored in parts.](source-secrets.md) |
 | SQLite folds case as Java does. | By experiment | It folds only ASCII. An office refused the tables `kir` and `kır`, which `init` accepts. | One folding function for both |
+| SQLite accepts any declared type. | By experiment | A `STRICT` table rejected an added numeric column, which stopped deliveries. | It gets the type `ANY`. |
 | Driver 3.51.3 suffices. | `parse.y` at each release | It lacks `DROP NOT NULL`. | The minimum is 3.53. |
 
 Found right:
@@ -127,9 +128,10 @@ Found right:
 
 Not fixed:
 
-- **A `REPEATABLE READ` reader sees NULL in an added column.** The catalog ignores snapshots (`mvcc.sgml`). Waiting for older
-  snapshots is not enough, because a reader takes its snapshot before it waits for the migration's lock. Its row versions
-  never had the column, so there is no value to give it.
+- **A `REPEATABLE READ` reader sees an added column in its old rows.** The catalog ignores snapshots (`mvcc.sgml`). The column now
+  has its [initial value](definition-changes.md) there, as at the source, and NULL if it has none. Waiting for older snapshots is not
+  enough, because a reader takes its snapshot before it waits for the migration's lock. Reloading every table with `COPY FREEZE`
+  would work, but would block all readers for each added column.
 - **A plain `pg_dump` by a member of `pg_read_all_data` fails.** A dump has whatever its role can read. Large objects, which that
   role may read in the development version (`aclchk.c`), are no alternative either.
 - **`NativeStatement` calls package-private methods.** Their declarations last changed in 2016, apart from formatting. The

@@ -40,10 +40,14 @@ class SqliteOfficeTest {
     void sharesNoWalIndexWithConnectionToDeletedFile() throws SQLException, IOException {
         office.deliverChanges("+product|1|a|Apple|null");
         assertThat(office.queryRows("SELECT name FROM product")).containsExactly("Apple");
+        Path index = Path.of(office.getTarget() + "-shm");
+        Path previousIndex = Files.createLink(Path.of(index + ".previous"), index);
         Files.delete(Path.of(office.getTarget()));
         assertThatThrownBy(office.getDatabase()::getReport).hasMessageContaining("was deleted");
 
         assertThat(office.reconcileRows("product|2|b|Bean|null")).isEqualTo(1);
+
+        assertThat(Files.isSameFile(index, previousIndex)).isFalse();
 
         assertThat(office.queryRows("SELECT name FROM product")).containsExactly("Apple");
     }
