@@ -65,3 +65,39 @@ Native memory was not broken down.
 
 Each run had one period in which the relay's disk grew by 11 MB a minute and then fell back at once, after about 6 and 10 minutes.
 That fits an interrupted transfer, which keeps its row versions for up to 10 minutes so that it can resume. The holder was not identified.
+
+## The relay's memory and disk
+
+The same command, with native memory tracking (NMT) and a copy of `/proc/PID/smaps` every minute. Two soaks shared an 8-core
+machine at a time. Figures are resident MiB of the relay that is never restarted.
+
+| | `2a448a6`, minute 3 | minute 23 | `3e3b359`, minute 3 | minute 21 | minute 35 | with four arenas, minute 3 | minute 14 |
+|---|---|---|---|---|---|---|---|
+| Java heap | 202 | 234 | 228 | 247 | 248 | 206 | 242 |
+| malloc arenas | 154 | 227 | 101 | 109 | 111 | 59 | 70 |
+| Code cache | 20 | 26 | 16 | 21 | 23 | 16 | 19 |
+| Metaspace and other anonymous mappings | 32 | 38 | 36 | 37 | 37 | 36 | 37 |
+| Thread stacks | 11 | 11 | 10 | 13 | 13 | 10 | 12 |
+| Libraries and the class archive | 40 | 40 | 40 | 40 | 40 | 40 | 40 |
+| Mapped row images | 8 | 7 | 6 | 8 | 6 | 8 | 9 |
+| All anonymous memory | 433 | 549 | 404 | 439 | 445 | 340 | 392 |
+
+The middle and right columns ran `2a448a6` with only `a3d7b82`, `24fe0ae` and `3e3b359` added to the relay.
+
+**There was no leak.** After 23 minutes the live heap was 50 MiB. The store and Netty's direct buffers together took 3 MiB, and
+zstd keeps no context between chunks. Two high-water marks rose:
+
+- **glibc's 64 arenas**, by 73 MiB. Each keeps what its threads have freed. The largest temporary user that NMT showed is the
+  compiler, with 21 MiB. One trim returned 94 MiB. Trimming alone, every 10 s, gave 398 instead of 475 MiB at minute 8.
+  Four arenas save another 40 MiB.
+- **The heap**, by 32 MiB, in steps after bursts. See [relay-memory.md](relay-memory.md#the-heap-grew-with-the-machine).
+
+The heap now stayed at 256 MiB committed. What still rises is bounded: untouched pages of that heap, and compiled code. The
+35-minute run passed, with 493 faults and 40,160 states. Its resident median in the last quarter was 0.1% above its maximum in
+the first half, instead of 13%. The run with four arenas was stopped after 14 minutes.
+
+**The disk was held by a transfer that nobody could resume.** When a connection broke before the acknowledgement of a small
+delivery, the session kept that transfer for the resume timeout, and its plan pinned every later row version. Only the office's
+return to this relay released it sooner. `InterruptedDeliveryTest` reproduces the pin. `2a448a6` had one such ramp, from 11 to 37
+MiB in 150 s. With the fix the disk never exceeded 14 MiB, in 35 and 14 minutes. An interrupted large transfer or reconciliation
+still pins its versions for up to 10 minutes, by design.
