@@ -59,4 +59,5 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Soaks](soak.md)
 - [Independent audit of the promises](promise-audit.md)
 - [Audit of assumptions](audit-of-assumptions.md)
+- [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)
