@@ -144,7 +144,7 @@ public final class Ledger {
 
     /** Lets offices continue from the positions of the previous store. The capture thread calls it before the first batch. */
     public void continueFrom(StoreSummary previous) {
-        rebuildDifference = new StoreComparison(previous, slices)
+        rebuildDifference = new StoreComparison(previous, slices, options.comparisonHeapBytes())
                 .computeDifference(getHead().horizon());
         rebuildNanos = options.nanoClock().getAsLong();
     }
@@ -309,7 +309,7 @@ public final class Ledger {
 
     private Optional<SharedScan> joinSharedScan() {
         return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(
-                new SharedScan(getHead().horizon(), options.nanoClock().getAsLong()))));
+                new SharedScan(getHead().horizon(), options.nanoClock().getAsLong(), options.comparisonHeapBytes()))));
     }
 
     /** Compares {@code view} with rows that this process can read. */

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param logRetention how far back, by the source's clock, a catch-up can start
  * @param groupRowCount the typical size of a row group; a power of two
  * @param planHeapBytes the size beyond which a plan goes to a temporary file
+ * @param comparisonHeapBytes the limit for a shared scan, and for the difference between two stores
  * @param fileExecutor writes the membership log
  */
 public record LedgerOptions(
@@ -22,6 +23,7 @@ public record LedgerOptions(
         int segmentBytes,
         int groupRowCount,
         int planHeapBytes,
+        long comparisonHeapBytes,
         Executor fileExecutor,
         RandomGenerator random,
         LongSupplier nanoClock) {
@@ -32,6 +34,7 @@ public record LedgerOptions(
                 64 << 20,
                 ChunkCodec.MAX_ROW_COUNT,
                 128 << 10,
+                Runtime.getRuntime().maxMemory() / 8,
                 fileExecutor,
                 new SecureRandom(),
                 System::nanoTime);

@@ -13,8 +13,7 @@ final class SharedScan {
     /** Two reconciliations. */
     private static final int UNSHARED_SCAN_COUNT = 4;
 
-    private static final long MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
-
+    private final long maxByteCount;
     private final long startHorizon;
     private final long startNanos;
 
@@ -26,7 +25,8 @@ final class SharedScan {
 
     private record RangeKey(int table, int firstRow) {}
 
-    SharedScan(long startHorizon, long startNanos) {
+    SharedScan(long startHorizon, long startNanos, long maxByteCount) {
+        this.maxByteCount = maxByteCount;
         this.startHorizon = startHorizon;
         this.startNanos = startNanos;
     }
@@ -48,7 +48,7 @@ final class SharedScan {
     /** Returns the range, and reads it through {@code view} if no thread has and the memory limit allows. */
     Optional<SharedRange> findRange(SliceView view, int table, int firstRow) {
         RangeKey key = new RangeKey(table, firstRow);
-        if (byteCount.get() < MAX_BYTE_COUNT && ranges.putIfAbsent(key, Optional.empty()) == null) {
+        if (byteCount.get() < maxByteCount && ranges.putIfAbsent(key, Optional.empty()) == null) {
             SharedRange range = new SharedRange(view, table, firstRow);
             byteCount.addAndGet(range.getByteCount());
             ranges.put(key, Optional.of(range));

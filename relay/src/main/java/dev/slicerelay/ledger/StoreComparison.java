@@ -21,8 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Computes the {@link RebuildDifference} between a {@link StoreSummary} and a store that has just been built. */
 final class StoreComparison {
-    private static final long MAX_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 8;
-
+    private final long maxByteCount;
     private final StoreSummary summary;
     private final Slices slices;
     private final Schema schema;
@@ -35,7 +34,8 @@ final class StoreComparison {
 
     private final Map<Integer, Integer> newTablesByOld = new TreeMap<>();
 
-    StoreComparison(StoreSummary summary, Slices slices) {
+    StoreComparison(StoreSummary summary, Slices slices, long maxByteCount) {
+        this.maxByteCount = maxByteCount;
         this.summary = summary;
         this.slices = slices;
         schema = slices.getDefinition().getOfficeSchema();
@@ -117,7 +117,7 @@ final class StoreComparison {
         changedKeys.computeIfPresent(table, (_, keys) -> {
             long previousBytes = keys.getByteCount();
             changes.forEach(keys::addChange);
-            if (byteCount.addAndGet(keys.getByteCount() - previousBytes) <= MAX_BYTE_COUNT) {
+            if (changes.isEmpty() || byteCount.addAndGet(keys.getByteCount() - previousBytes) <= maxByteCount) {
                 return keys;
             }
             byteCount.addAndGet(-keys.getByteCount());

@@ -77,6 +77,7 @@ public final class MirrorBenchmark {
                         64 << 20,
                         4096,
                         0,
+                        0,
                         Executors.newSingleThreadExecutor(
                                 Thread.ofPlatform().daemon().factory()),
                         random.split(),

@@ -92,6 +92,7 @@ class PlanBuilderTest {
                     1 << 20,
                     GROUP_ROW_COUNT,
                     1000,
+                    0,
                     Runnable::run,
                     new SplittableRandom(1),
                     () -> 0);

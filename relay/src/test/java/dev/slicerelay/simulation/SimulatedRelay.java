@@ -50,6 +50,7 @@ final class SimulatedRelay {
                 environment.chooseInt(2_000, 20_000, 1 << 20),
                 environment.chooseInt(1, 2, 8, 4096),
                 environment.chooseInt(16, 1 << 20),
+                environment.chooseInt(0, 1 << 30, 1 << 30, 1 << 30),
                 Runnable::run,
                 environment.random,
                 environment.queue::getNanos);
