@@ -6,14 +6,11 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.Scalar;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * When the columns of one table last changed, and which offices can repeat those changes themselves.
@@ -31,10 +28,6 @@ import java.util.regex.Pattern;
  * </ul>
  */
 final class LayoutHistory {
-    private static final List<String> INTEGER_TYPES = List.of("smallint", "integer", "bigint");
-    private static final Pattern STRING_TYPE = Pattern.compile("text|character varying(?:\\((\\d+)\\))?");
-    private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),.*");
-
     private final Scalar conversionHorizon;
     private final Scalar removalHorizon;
     private final Scalar comparisonHorizon;
@@ -99,27 +92,12 @@ final class LayoutHistory {
         return next.columns().stream()
                 .mapToInt(column -> {
                     int index = ids.indexOf(column.id());
-                    return index >= 0 && keepsValues(previous.columns().get(index), column) ? index : -1;
+                    return index >= 0
+                                    && TypeWidening.keepsValues(
+                                            previous.columns().get(index), column)
+                            ? index
+                            : -1;
                 })
                 .toArray();
-    }
-
-    /** Returns whether every office converts every value of {@code from} to a value of {@code to} with the same image. */
-    private static boolean keepsValues(Column from, Column to) {
-        return from.kind() == to.kind()
-                && from.scale() == to.scale()
-                && (from.sqlType().equals(to.sqlType()) || (getWidth(from) >= 0 && getWidth(from) <= getWidth(to)));
-    }
-
-    /** Returns the rank of the type among those of its kind and scale that differ only in their range, or -1 for any other. */
-    private static int getWidth(Column column) {
-        if (column.kind() == ValueKind.INTEGER) {
-            return INTEGER_TYPES.indexOf(column.sqlType());
-        }
-        Matcher type = (column.kind() == ValueKind.DECIMAL ? DECIMAL_TYPE : STRING_TYPE).matcher(column.sqlType());
-        if (!type.matches()) {
-            return -1;
-        }
-        return type.group(1) == null ? Integer.MAX_VALUE : Integer.parseInt(type.group(1));
     }
 }

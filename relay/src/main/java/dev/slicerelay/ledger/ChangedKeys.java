@@ -12,6 +12,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** The changes of one table around a rebuild, in horizon order and indexed by office. Read-only once it is published. */
 final class ChangedKeys {
+    /** Later than every horizon of the old store. */
+    static final long REBUILD_HORIZON = Long.MAX_VALUE;
+
     private static final int CHANGE_OVERHEAD_BYTES = 40;
 
     private final List<byte[]> keys = new ArrayList<>();
@@ -22,7 +25,7 @@ final class ChangedKeys {
     /**
      * One changed row.
      *
-     * @param horizon {@link Long#MAX_VALUE} for a difference between the old store and the new one
+     * @param horizon {@link #REBUILD_HORIZON} for a difference between the old store and the new one
      * @param concerned the offices whose slices it changes
      * @param holders the offices that had the row before
      */
@@ -30,12 +33,12 @@ final class ChangedKeys {
     record Change(byte[] key, long horizon, BitSet concerned, BitSet holders) {}
 
     /** The indexes of the changes that concern an office, and of those before which it had the row. */
-    private record OfficeChanges(RoaringBitmap all, RoaringBitmap held) {}
+    private record OfficeChanges(RoaringBitmap all, RoaringBitmap previouslyInSlice) {}
 
     /** Receives a key, and whether the office had its row. */
     @FunctionalInterface
     interface KeyConsumer {
-        void accept(byte[] key, boolean wasHeld);
+        void accept(byte[] key, boolean wasInSlice);
     }
 
     void addChange(Change change) {
@@ -48,7 +51,7 @@ final class ChangedKeys {
                     slot, _ -> new OfficeChanges(new RoaringBitmap(), new RoaringBitmap()));
             changes.all().add(index);
             if (change.holders().get(slot)) {
-                changes.held().add(index);
+                changes.previouslyInSlice().add(index);
             }
         }
         // Each of the two bitmaps takes two bytes for a member, and at most a bit for each change.
@@ -72,10 +75,10 @@ final class ChangedKeys {
             ByteBuffer key = ByteBuffer.wrap(keys.get(index));
             long changedHorizon = horizons.getLong(index);
             // The differences between the stores come last and have distinct keys, so they need not be remembered.
-            if (changedHorizon == Long.MAX_VALUE
+            if (changedHorizon == REBUILD_HORIZON
                     ? !visitedKeys.contains(key)
                     : changedHorizon > horizon && visitedKeys.add(key)) {
-                consumer.accept(keys.get(index), changes.held().contains(index));
+                consumer.accept(keys.get(index), changes.previouslyInSlice().contains(index));
             }
         }
     }

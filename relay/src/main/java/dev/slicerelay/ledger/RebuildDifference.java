@@ -58,7 +58,7 @@ record RebuildDifference(
                         .scanKeys(
                                 view.getSlot(),
                                 from.horizon(),
-                                (key, wasHeld) -> written.writeKey(view, table, key, wasHeld, sink));
+                                (key, wasInSlice) -> written.writeKey(view, table, key, wasInSlice, sink));
             }
         }
         return new FilteringSink(tables, sink);
@@ -66,18 +66,18 @@ record RebuildDifference(
 
     /** The keys of one table that are in the plan or need no operation: by row id if they are in the view. */
     private record WrittenKeys(RoaringBitmap rows, Set<ByteBuffer> absentKeys) {
-        void writeKey(SliceView view, int table, byte[] key, boolean wasHeld, DifferenceSink sink) {
+        void writeKey(SliceView view, int table, byte[] key, boolean wasInSlice, DifferenceSink sink) {
             int row = view.findRow(table, key);
             if (row == Slices.NOT_FOUND) {
                 absentKeys.add(ByteBuffer.wrap(key));
-                if (wasHeld) {
+                if (wasInSlice) {
                     sink.deleteKey(table, key);
                 }
                 return;
             }
             rows.add(row);
             long address = view.findAddresses(table, row)[0];
-            if (wasHeld) {
+            if (wasInSlice) {
                 sink.updateRow(table, row, RowImages.ABSENT, address);
             } else {
                 sink.insertRow(table, row, address);

@@ -92,7 +92,7 @@ final class StoreComparison {
                         table,
                         List.of(new ChangedKeys.Change(
                                 slices.readKey(table, row),
-                                Long.MAX_VALUE,
+                                ChangedKeys.REBUILD_HORIZON,
                                 StoreSummary.copySlots(slices, set),
                                 new BitSet())));
             }
@@ -156,7 +156,10 @@ final class StoreComparison {
             }
             if (hasNewVersion || !oldSlots.equals(lastSlots)) {
                 changes.add(new ChangedKeys.Change(
-                        key, Long.MAX_VALUE, StoreSummary.findConcerned(oldSlots, lastSlots, hasNewVersion), oldSlots));
+                        key,
+                        ChangedKeys.REBUILD_HORIZON,
+                        StoreSummary.findConcerned(oldSlots, lastSlots, hasNewVersion),
+                        oldSlots));
             }
         }
     }

@@ -18,9 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +28,6 @@ final class CatalogReader {
     private static final int MAX_DECIMAL_PRECISION = 15;
     /** Keeps every DECIMAL value within the normal range of a double, which is how SQLite stores it. */
     private static final int MAX_DECIMAL_SCALE = 290;
-
-    private static final int MAX_INITIAL_VALUE_LENGTH = 1000;
-
-    /** The fractional numbers whose literal SQLite converts exactly. It has no literal for a negative zero. */
-    private static final Pattern SHORT_NUMBER = Pattern.compile("(?!-0$)-?\\d{1,9}(\\.\\d{1,6}0*)?");
-
-    private static final Pattern TRIVIAL_VALUE = Pattern.compile("[tf]?|[01](\\.0+)?|\\{}|\\[]");
-
-    private static final Pattern QUOTED_CONSTANT = Pattern.compile("(?s)^'(.*)'::[^']*$");
-    /** What a cast to money, character(n) or numeric(p, s) adds to a constant. */
-    private static final Pattern PADDING = Pattern.compile("^\\$| +$|\\.0+$|(?<=\\.\\d{0,15}[1-9])0+$");
 
     private final Connection connection;
     private final Map<Long, Relation> relations = new LinkedHashMap<>();
@@ -173,30 +160,8 @@ final class CatalogReader {
         Collation collation = collations
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
-        return new SourceColumn(column.withInitialValue(readInitialValue(row, column.kind())), type, collation);
-    }
-
-    /** Any result is correct, because the rows that have another value are sent as updates. */
-    private static @Nullable String readInitialValue(ResultSet row, ValueKind kind) throws SQLException {
-        String value = row.getString("initial_value");
-        if (value == null
-                || value.length() > MAX_INITIAL_VALUE_LENGTH
-                || !isPartOfSchema(value, Objects.requireNonNullElse(row.getString("declared_default"), ""))) {
-            return null;
-        }
-        boolean isFractional = kind == ValueKind.REAL || kind == ValueKind.DOUBLE || kind == ValueKind.DECIMAL;
-        return !isFractional || SHORT_NUMBER.matcher(value).matches() ? value : null;
-    }
-
-    /** Every office receives the schema. A default that has been dropped or replaced is only the data of some rows. */
-    private static boolean isPartOfSchema(String value, String declaredDefault) {
-        String constant =
-                QUOTED_CONSTANT.matcher(declaredDefault).replaceFirst("$1").replace("''", "'");
-        return TRIVIAL_VALUE.matcher(value).matches()
-                || List.of("now()", "CURRENT_TIMESTAMP").contains(declaredDefault)
-                || PADDING.matcher(constant)
-                        .replaceAll("")
-                        .equals(PADDING.matcher(value).replaceAll(""));
+        return new SourceColumn(
+                column.withInitialValue(InitialValues.readInitialValue(row, column.kind())), type, collation);
     }
 
     /** Returns the distinct foreign keys of each table, in an order that does not depend on their names. */

@@ -66,7 +66,7 @@ public final class Workload implements AutoCloseable {
         return recording;
     }
 
-    /** Waits until every office has logged a delivery that includes all transactions so far. Returns the transaction that it commits for that purpose. */
+    /** Commits a broadcast, and returns it once every office has logged it and with it all earlier transactions. */
     public Commit drainDeliveries() throws SQLException {
         Commit broadcast = commitTransaction(Transaction.createBroadcast());
         product.waitForOffices(options.getRunningOffices());

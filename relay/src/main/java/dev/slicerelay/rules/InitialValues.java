@@ -1,0 +1,49 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ValueKind;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the {@link Column#initialValue} of a row of {@code read-columns.sql}. */
+final class InitialValues {
+    private static final int MAX_INITIAL_VALUE_LENGTH = 1000;
+
+    /** The fractional numbers whose literal SQLite converts exactly. It has no literal for a negative zero. */
+    private static final Pattern SHORT_NUMBER = Pattern.compile("(?!-0$)-?\\d{1,9}(\\.\\d{1,6}0*)?");
+
+    private static final Pattern TRIVIAL_VALUE = Pattern.compile("[tf]?|[01](\\.0+)?|\\{}|\\[]");
+
+    private static final Pattern QUOTED_CONSTANT = Pattern.compile("(?s)^'(.*)'::[^']*$");
+    /** What a cast to money, character(n) or numeric(p, s) adds to a constant. */
+    private static final Pattern PADDING = Pattern.compile("^\\$| +$|\\.0+$|(?<=\\.\\d{0,15}[1-9])0+$");
+
+    private InitialValues() {}
+
+    /** Any result is correct, because the rows that have another value are sent as updates. */
+    static @Nullable String readInitialValue(ResultSet row, ValueKind kind) throws SQLException {
+        String value = row.getString("initial_value");
+        if (value == null
+                || value.length() > MAX_INITIAL_VALUE_LENGTH
+                || !isPartOfSchema(value, Objects.requireNonNullElse(row.getString("declared_default"), ""))) {
+            return null;
+        }
+        boolean isFractional = kind == ValueKind.REAL || kind == ValueKind.DOUBLE || kind == ValueKind.DECIMAL;
+        return !isFractional || SHORT_NUMBER.matcher(value).matches() ? value : null;
+    }
+
+    /** Every office receives the schema. A default that has been dropped or replaced is only the data of some rows. */
+    private static boolean isPartOfSchema(String value, String declaredDefault) {
+        String constant =
+                QUOTED_CONSTANT.matcher(declaredDefault).replaceFirst("$1").replace("''", "'");
+        return TRIVIAL_VALUE.matcher(value).matches()
+                || List.of("now()", "CURRENT_TIMESTAMP").contains(declaredDefault)
+                || PADDING.matcher(constant)
+                        .replaceAll("")
+                        .equals(PADDING.matcher(value).replaceAll(""));
+    }
+}
