@@ -41,7 +41,10 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [SQLite's deferred check on a self-reference](sqlite-self-references.md)
 - [Making the SQLite office fast](office-speed.md)
 - [Large deliveries at SQLite offices](large-deliveries.md)
+- [What remains in a gaining office](gainer-profile.md)
+- [The page size of a SQLite office](page-size.md)
 - [Making the PostgreSQL office fast](postgres-office.md)
+- [Class data sharing for offices and commands](jvm-start-up.md)
 
 ## Benchmarks
 

@@ -57,15 +57,41 @@ Not adopted:
   but needs a training run. A command inside the test JVM costs less.
 - `mvn --threads 0.5C`, which fails on a machine with one core.
 
+## Second review
+
+Another model with no prior knowledge read the rest: the office module, `capture` with its SQL, `source`, `rules`, `store`,
+`closure`, `admin`, `console`, `cli`, the testkit and the benchmark harness. It then read the product changes that were made
+meanwhile. Tests, the Finvale generator, `security`, and the older parts of `core` and `ledger` were only searched for
+repeated lines, unreferenced members and everyday words. The console's JavaScript was not read.
+
+| Finding | Fix |
+|---|---|
+| OfficeSession had nullable connection fields, and scheduled retries | Sealed `ConnectionState`, `RetryScheduler` |
+| DatabaseWriter combined transactions, migration and retries | `WorkExecutor`, `RetryPass` |
+| `FeedCursor.Context` and `ConnectionHandler.Services` were reached through | Constructor arguments, and `FeedCursorFactory` |
+| Second jobs in BoundSchema, SqliteDialect and Migration | `ForeignKeyBinder`; `OrphanScanner` and `RollbackTriggers`; `TableSetMigration` |
+| Second jobs in ChangeFeed, SchemaBuilder, CatalogReader and LayoutHistory | `FeedFailureReporter`, `TableValidator`, `InitialValues`, `TypeWidening` |
+| The release contained the benchmark harness | The demo and its workload have their own module. Only a checkout's launcher adds the harness. |
+| Options declared twice | `RunLocations`, `RemoteSourceOption` |
+| Written more than once: single-row queries, loading SQL, savepoint rollbacks, orphan errors, a temporary file, parsing a value, and the harness's result file, `sync` and exactness check | One method each |
+| An unused method, record component and parameter | Deleted |
+| `dark-office`, `take-back`, and "held" for rows that are merely in a slice | `offline-office`, delete, member |
+| A patch of `tools/planted-bugs` no longer applied | `bin/check-scripts` checks all of them |
+| The wire format had changed under the same version, and a migration kept a table's updates on the heap | Version 3; a temporary file |
+| No map of the directories, and no index of this journal | The layout in contributing.md, and [README.md](README.md) |
+
+`store` and `closure` needed no restructuring. No plumbing was replaced by a library. The candidates, such as an edit
+distance, strongly connected components and a Bloom filter, have 15 to 50 lines each and would add a dependency.
+
 ## Open findings
 
-- OfficeSession also schedules retries, and its connection state is nullable fields. Its inspections and its backoff have
-  since moved to their own classes.
-- `FeedCursor.Context` and `ConnectionHandler.Services` are records of collaborators that their users reach through.
-- DatabaseWriter combines transactions, migration and retries.
-- `demo` is in the `bench` module, so the distribution contains the benchmarks and the testkit.
-- The benchmark's `dark-office` is not a technical term.
-- The benchmark commands repeat some option declarations.
+- The release contains the testkit, with the fault test. The demo needs its cluster, its oracle and embedded PostgreSQL.
+- `Dialect` has about 30 methods, for transactions, bulk mode, staging and errors. Several are empty for one database.
+- `ledger` has more than 30 classes for three jobs: the log, plans and comparisons. `Ledger` is the entry to all three.
+- TableGraph both queues a batch's writes and links rows, and other classes of `closure` read its fields directly.
+- SpoolFile has its own checksummed blocks beside `ChecksummedBlocks`, because it is read while it is appended to.
+- Office's session listener also delays acknowledgements while the machine is contended.
+- The harness's `Product`, `RelayHost` and `OfficeHost` overlap with the testkit's `LocalCluster`.
 - SQL, HTML and the Windows launcher have no formatter or linter.
-- A relay's main thread takes 2 to 3 s of CPU to start, which is now the largest single cost of the system tests. The
+- A relay's main thread takes 2 to 3 s of CPU to start, which is the largest single cost of the system tests. The
   relay module's tests were not shortened; the simulation is the longest.
