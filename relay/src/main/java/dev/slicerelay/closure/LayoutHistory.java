@@ -22,19 +22,21 @@ import java.util.function.UnaryOperator;
  * It may not in two cases, and the office must then be compared:
  *
  * <ul>
- *   <li>It missed a removal, and an addition in the same or a later batch. The office may match the two columns by id or
- *       name, and keep values that the store has lost. Any other change of type is both.
+ *   <li>It missed a removal and an addition, in any order. The office may match the two columns by id or name, and keep
+ *       values that the store has lost. Any other change of type is both.
  *   <li>It missed an addition, and the column's initial value has changed since.
  * </ul>
  */
 final class LayoutHistory {
     private final Scalar conversionHorizon;
     private final Scalar removalHorizon;
+    private final Scalar additionHorizon;
     private final Scalar comparisonHorizon;
 
     LayoutHistory(PagedMemory memory) {
         conversionHorizon = memory.createScalar();
         removalHorizon = memory.createScalar();
+        additionHorizon = memory.createScalar();
         comparisonHorizon = memory.createScalar();
     }
 
@@ -52,7 +54,7 @@ final class LayoutHistory {
                 if (!Objects.equals(
                         previous.columns().get(sourceColumns[column]).initialValue(),
                         next.columns().get(column).initialValue())) {
-                    comparisonHorizon.set(conversionHorizon.get());
+                    comparisonHorizon.set(additionHorizon.get());
                 }
             }
         }
@@ -60,8 +62,9 @@ final class LayoutHistory {
             removalHorizon.set(horizon);
         }
         if (keptCount < sourceColumns.length) {
-            comparisonHorizon.set(Math.max(comparisonHorizon.get(), removalHorizon.get()));
+            additionHorizon.set(horizon);
         }
+        comparisonHorizon.set(Math.max(comparisonHorizon.get(), Math.min(removalHorizon.get(), additionHorizon.get())));
         if (!next.hasSameLayout(previous)) {
             conversionHorizon.set(horizon);
         }

@@ -102,7 +102,7 @@ public final class Ledger {
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
-        rebuildDifference = predecessor.rebuildDifference;
+        rebuildDifference = predecessor.rebuildDifference.excludeAlteredTables(predecessor.schema, schema);
         rebuildNanos = predecessor.rebuildNanos;
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.RowImages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +22,29 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param slots the offices that exist in both stores
  * @param changedKeys by table; an office must be compared in the other tables
+ * @param extendedTables the tables to which the rebuild appended columns
  */
 record RebuildDifference(
-        Set<Position> positions, BitSet slots, Map<Integer, ChangedKeys> changedKeys, long buildHorizon) {
-    static final RebuildDifference NONE = new RebuildDifference(Set.of(), new BitSet(), Map.of(), 0);
+        Set<Position> positions,
+        BitSet slots,
+        Map<Integer, ChangedKeys> changedKeys,
+        BitSet extendedTables,
+        long buildHorizon) {
+    static final RebuildDifference NONE = new RebuildDifference(Set.of(), new BitSet(), Map.of(), new BitSet(), 0);
+
+    /**
+     * Returns the difference without the {@link #extendedTables} whose columns differ between the two schemas. The store's
+     * {@link Slices.LayoutHorizons} do not account for an addition before its first horizon.
+     */
+    RebuildDifference excludeAlteredTables(Schema previous, Schema next) {
+        Map<Integer, ChangedKeys> remainingKeys = new HashMap<>(changedKeys);
+        extendedTables.stream()
+                .filter(table -> !previous.getTable(table)
+                        .columns()
+                        .equals(next.getTable(table).columns()))
+                .forEach(remainingKeys::remove);
+        return new RebuildDifference(positions, slots, Map.copyOf(remainingKeys), extendedTables, buildHorizon);
+    }
 
     /** Returns the tables below {@code tableCount} for which it has no difference. */
     BitSet findUnknownTables(int tableCount) {

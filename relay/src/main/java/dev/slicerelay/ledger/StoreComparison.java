@@ -27,6 +27,7 @@ final class StoreComparison {
     private final Schema schema;
     private final int[] slotMap = new int[SetStore.MAX_SLOTS];
     private final BitSet commonSlots = new BitSet();
+    private final BitSet extendedTables = new BitSet();
     private final AtomicLong byteCount = new AtomicLong();
 
     /** By the new table index. A table is absent if its offices must be compared. */
@@ -49,6 +50,7 @@ final class StoreComparison {
                         && preservesHashes(previous.getTable(oldTable), schema.getTable(table))) {
                     newTablesByOld.put(oldTable, table);
                     changedKeys.put(table, new ChangedKeys());
+                    extendedTables.set(table, !schema.getTable(table).hasSameLayout(previous.getTable(oldTable)));
                 }
             }
         }
@@ -78,7 +80,7 @@ final class StoreComparison {
         ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), matchedRows));
         ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matchedRows.get(table)));
         return new RebuildDifference(
-                Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), buildHorizon);
+                Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), extendedTables, buildHorizon);
     }
 
     private void addUnmatchedRows(int table, BitSet matchedRows) {

@@ -53,6 +53,31 @@ final class MigrationCatchUpTest {
     }
 
     @Test
+    void addedColumnTakesNameOfDroppedColumn() {
+        fixture.startCluster(RULES, 1);
+        fixture.stopOfflineOffices();
+
+        fixture.applyChanges(
+                "ALTER TABLE account ADD note text",
+                "ALTER TABLE account DROP remark",
+                "ALTER TABLE account RENAME note TO remark");
+
+        fixture.catchUpOfflineOffices();
+    }
+
+    @Test
+    void columnThatRebuildAppendedTakesNameOfDroppedColumn() {
+        fixture.startCluster(RULES, 1);
+        fixture.stopOfflineOffices();
+
+        fixture.applyChanges(
+                "ALTER TABLE account ADD note text, ADD FOREIGN KEY (region_id) REFERENCES region",
+                "ALTER TABLE account DROP remark; ALTER TABLE account RENAME note TO remark");
+
+        fixture.catchUpOfflineOffices();
+    }
+
+    @Test
     void updatesInsideMigrationAreParkedAndHeld() {
         fixture.startCluster(RULES, 1);
         for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
