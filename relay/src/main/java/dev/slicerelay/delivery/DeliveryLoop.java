@@ -108,9 +108,8 @@ final class DeliveryLoop {
         migrationPending = needsMigration;
         positionUsable = isPositionUsable;
         if (needsMigration && hello.report().countExceptions() > 0) {
-            hello.report().exceptionTables().stream()
-                    .filter(table -> table < ledger.getSchema().tables().size())
-                    .forEach(exceptionTables::set);
+            exceptionTables.or(
+                    ledger.convertTableIndexes(position, hello.report().exceptionTables()));
         }
         awaitWork(inheritedWork, work -> {
             if (!planner.canResume(work, hello)) {

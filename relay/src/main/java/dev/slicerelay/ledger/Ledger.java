@@ -216,6 +216,23 @@ public final class Ledger {
         return tables;
     }
 
+    /**
+     * Converts {@code tables} from indexes in the schema at {@code position} to indexes in this ledger's schema. It may omit a
+     * table that is compared in any case.
+     */
+    public BitSet convertTableIndexes(Position position, List<Integer> tables) {
+        RebuildDifference rebuild = rebuildDifference;
+        boolean crossesRebuild = rebuild.positions().contains(position);
+        BitSet converted = new BitSet();
+        tables.stream()
+                .mapToInt(table ->
+                        crossesRebuild ? rebuild.newTablesByOld().getOrDefault(table, Slices.NOT_FOUND) : table)
+                .filter(table ->
+                        table != Slices.NOT_FOUND && table < schema.tables().size())
+                .forEach(converted::set);
+        return converted;
+    }
+
     private BatchWindow.@Nullable Pin pinHorizon(long horizon) {
         return horizon < lastConversionHorizon ? null : window.pinHorizon(horizon);
     }

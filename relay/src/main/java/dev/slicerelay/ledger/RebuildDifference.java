@@ -23,14 +23,17 @@ import org.roaringbitmap.RoaringBitmap;
  * @param slots the offices that exist in both stores
  * @param changedKeys by table; an office must be compared in the other tables
  * @param extendedTables the tables to which the rebuild appended columns
+ * @param newTablesByOld the present index of each table of the previous store that could have a difference
  */
 record RebuildDifference(
         Set<Position> positions,
         BitSet slots,
         Map<Integer, ChangedKeys> changedKeys,
         BitSet extendedTables,
+        Map<Integer, Integer> newTablesByOld,
         long buildHorizon) {
-    static final RebuildDifference NONE = new RebuildDifference(Set.of(), new BitSet(), Map.of(), new BitSet(), 0);
+    static final RebuildDifference NONE =
+            new RebuildDifference(Set.of(), new BitSet(), Map.of(), new BitSet(), Map.of(), 0);
 
     /**
      * Returns the difference without the {@link #extendedTables} whose columns differ between the two schemas. The store's
@@ -43,7 +46,8 @@ record RebuildDifference(
                         .columns()
                         .equals(next.getTable(table).columns()))
                 .forEach(remainingKeys::remove);
-        return new RebuildDifference(positions, slots, Map.copyOf(remainingKeys), extendedTables, buildHorizon);
+        return new RebuildDifference(
+                positions, slots, Map.copyOf(remainingKeys), extendedTables, newTablesByOld, buildHorizon);
     }
 
     /** Returns the tables below {@code tableCount} for which it has no difference. */

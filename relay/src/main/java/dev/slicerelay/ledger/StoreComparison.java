@@ -80,7 +80,12 @@ final class StoreComparison {
         ParallelTasks.runTasks(blocks.size(), index -> compareBlock(blocks.get(index), matchedRows));
         ParallelTasks.runTasks(matchedRows.size(), table -> addUnmatchedRows(table, matchedRows.get(table)));
         return new RebuildDifference(
-                Set.copyOf(summary.getPositions()), commonSlots, Map.copyOf(changedKeys), extendedTables, buildHorizon);
+                Set.copyOf(summary.getPositions()),
+                commonSlots,
+                Map.copyOf(changedKeys),
+                extendedTables,
+                Map.copyOf(newTablesByOld),
+                buildHorizon);
     }
 
     private void addUnmatchedRows(int table, BitSet matchedRows) {

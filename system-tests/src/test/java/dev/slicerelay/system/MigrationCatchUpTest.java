@@ -78,6 +78,27 @@ final class MigrationCatchUpTest {
     }
 
     @Test
+    void parkedRowsSurviveRebuildThatChangesTableIndexes() {
+        fixture.startCluster(RULES, 1);
+        for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
+            office.getDatabase().execute("CREATE UNIQUE INDEX local_amount ON price (amount)");
+        }
+        source.execute("UPDATE price SET amount = amount - 1 WHERE id IN (7, 8)");
+        fixture.getBase().awaitExceptions("parked price 7", "parked price 8");
+
+        for (String script : List.of(
+                "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region", "DROP TABLE region CASCADE")) {
+            source.execute(script);
+            cluster.waitForOffices(fixture.getOffices());
+
+            assertThat(fixture.getOffices())
+                    .as(script)
+                    .flatMap(office -> office.getDatabase().queryRows("SELECT label FROM _slicerelay_exception"))
+                    .containsExactly("price(7)", "price(8)");
+        }
+    }
+
+    @Test
     void updatesInsideMigrationAreParkedAndHeld() {
         fixture.startCluster(RULES, 1);
         for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
