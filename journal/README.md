@@ -20,6 +20,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 
 - [Speed of the store and the closure](store.md)
 - [A parallel build and closure](parallel-closure.md)
+- [A relay's backlog: read ahead, and keep every horizon](journal-backlog.md)
 - [A relay's memory](relay-memory.md)
 - [A ledger with no state per office](ledger.md)
 - [One scan for a comparison](reconciliation.md)
@@ -49,6 +50,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 ## Benchmarks
 
 - [Benchmark harness](benchmark-harness.md)
+- [12,000 single-row transactions a second](single-row-load.md)
 - [Baseline](baseline.md)
 - [Following the bottleneck on 1,500 offices](fleet.md)
 - [400 million rows on one machine](full-data.md)

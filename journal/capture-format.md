@@ -116,3 +116,20 @@ single rows, and misses direct writes to partitions. The trigger is unchanged.
 `capture-cost` with one relay and 30 offices on the source's machine gave medians of 78.9, 72.0 and 76.3% in three runs, and 64 to
 81% over their nine pairs. Captured writers wait as the others do, on WAL writes and their clients; relation extension and
 buffer locks are 1.4% of the samples. The feed's session takes up to 0.5 of the 8 cores in these runs.
+
+## The remaining cost
+
+A later series ran `pgbench` with 192 clients on 900,000 of Finvale's prices and on an uncaptured copy, with no relay, in five
+alternating rounds of 7 s. The uncaptured rate drifted from 21,600 to 16,700/s.
+
+| Variant | Throughput, % of no trigger, sorted |
+|---|---|
+| The product's trigger | 66, 69, 72, 75, 77 |
+| 64 stripes | 69, 69, 71, 75, 78 |
+| No index on the journal, which relays need | 64, 72, 73, 76, 84 |
+| One `INSERT` with no checks and no exception block, which is inexact | 62, 70, 76, 82, 85 |
+
+Even the two unusable variants gain at most four points in the median, which is within the noise. The trigger is unchanged.
+
+In three rounds of 10 s, writers kept 66 / 74 / 69% with a relay on the same machine, and 71 / 78 / 74% with it paused. The relay
+took 0.18 cores and its session 0.15. Reading the journal costs the source 2.8 µs a record, and the catalog checksum 0.7 ms a poll.
