@@ -54,6 +54,8 @@ class OfficeFileTest {
         fixture.awaitExactSlices();
 
         Files.delete(Path.of(database.getTarget()));
+        // An idle office checks its file only once a second, but always before an acknowledgement.
+        fixture.commitSql("UPDATE customer SET branch_id = 1");
 
         fixture.awaitExactSlices();
     }
