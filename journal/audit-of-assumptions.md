@@ -141,3 +141,24 @@ Not fixed:
 - By reading only: SQLite stores a `numeric` with a negative scale above 2^53 as the nearest double, which casts back to the
   source's value but prints differently. `jsonb` orders keys by their length in bytes, so its text can differ between a source and
   a PostgreSQL office with different encodings, and audits would then report the row each time.
+
+### Changes made during that review
+
+The same model then read initial values, catch-ups across conversions and rebuilds, shared scans, the journal's read-ahead,
+the parallel conversion of images, the page size change and the detection of a deleted SQLite file.
+
+| Assumption | Source | What happened | Fix |
+|---|---|---|---|
+| A recreated SQLite file starts clean. | By experiment, with two processes | A connection to the deleted file keeps its `-shm` file in use, and the new database then fails with an I/O error. | The office deletes that file first. |
+| A literal stores what a bound value does. | `vdbemem.c` | The initial value 100000000 of a `double precision` column was read as an INTEGER. | The literal keeps its exponent. |
+| A migration locks only the tables that it altered. | By experiment | Reloading all tables after an inconvertible retype deadlocked with a reader. | They are locked with the others. |
+
+No fault was found, by reading, in these:
+
+- A shared range and a view agree on each row that the office's batches did not change, also for an office created later.
+- Each group of batches is checked for coverage after its query's snapshot, and no read outlives `readBatches`.
+- A catch-up across a rebuild deletes only keys that the office had, and falls back to a comparison if its difference expires.
+- The parallel conversion flushes its segments before it publishes their addresses.
+- `pg_get_expr` without a relation takes no lock, and is not called for an expression with columns (`ruleutils.c`).
+
+By test, 625 initial values, 600 of them random floats, read back equal from both office databases.
