@@ -46,6 +46,27 @@ changed the thread's CPU time for a row, with the office's JVM options on a shar
 
 The relay's scan prefetches images, and the repair after an audit compares only the tables that differed. Neither was timed.
 
+## A scan shared between offices
+
+After a [definition change](definition-changes.md), a relay tested every row's set and hashed the slice for each office.
+One digest for each office and table would not help: under load the large tables always differ, and need the leaf digests and
+the second scan. So the relay inverts the sets of each range of 65,536 rows into a bitmap for each office, and keeps the hashes
+of rows that several offices hold. A range is read at any horizon, and a comparison rereads the rows that have changed for its
+office. `SharedScanTest` fails if the changes before or after the view's horizon are ignored.
+
+`fleet --rows 30000000 --office-stride 8` with an empty relay disk, 36 million rows and 187 offices that kept their files, without
+load. One run each; the second build has unrelated commits too:
+
+| | Before | "Share table scans between the comparisons of offices" |
+|---|---|---|
+| CPU time of the relay's planning threads | 106 s | 20 s, read 2 s before the end |
+| From starting the office processes until `wait` returned | 101 s | 97 s |
+
+The elapsed time hardly changed, because 187 offices that start and hash 500,000 rows each on 8 cores are the limit. A change
+of type in `product` did not gain either: 43 s before and 50 s after. The saving matters with 500 offices on a relay's three
+planning threads, which was not measured here. `verify` shares scans too, and was not timed. Background audits do not, because
+they are too far apart to repay the memory.
+
 ## The audit timer
 
 The interval between routine audits started with each connection, so an office that reconnected within it was never
