@@ -87,7 +87,7 @@ distance, strongly connected components and a Bloom filter, have 15 to 50 lines 
 
 - The release contains the testkit, with the fault test. The demo needs its cluster, its oracle and embedded PostgreSQL.
 - `Dialect` has about 30 methods, for transactions, bulk mode, staging and errors. Several are empty for one database.
-- `ledger` has more than 30 classes for three jobs: the log, plans and comparisons. `Ledger` is the entry to all three.
+- `ledger` has about 30 classes for three jobs: the log, plans and comparisons. `Ledger` is the entry to all three.
 - TableGraph both queues a batch's writes and links rows, and other classes of `closure` read its fields directly.
 - SpoolFile has its own checksummed blocks beside `ChecksummedBlocks`, because it is read while it is appended to.
 - Office's session listener also delays acknowledgements while the machine is contended.
