@@ -110,3 +110,39 @@ Open:
   off and frequent changes, deliveries paused for 29 s although the third was reachable. With round trips of 80 ms and 2% loss,
   relays did not keep up with the changes, and deliveries paused for 44 s.
 - Network traffic was again not inspected, and only PostgreSQL 15 was used.
+
+## Third audit, with the network traffic
+
+A third auditor first [tried the manual's caveats](manual-audit.md), and then extended the recorder and the checker.
+
+- **Traffic.** A Java agent in each office process copied the bytes that it read inside TLS. The product's codec, which rejects
+  trailing bytes, decoded them. Every delivery that an office logged had to be in the record.
+- **P6.** The clock rows in a delivery name its end state. That state must include every transaction committed before the connection
+  began, and each row must equal a row of its slice in every column. A row of an interrupted delivery, or one that the same delivery
+  replaces, must have been in the slice between the connection's start and its receipt, by commit timestamps and with 0.1 s for clock
+  skew. Each deleted key must be at the office. No message may contain the marker of excluded columns and dropped defaults.
+- **Large deliveries.** Lists of 36,000 and 12,000 rows moved among 68,000 rows, also during a power loss and on a 3 Mbit/s link that
+  then broke. Refusing offices parked and retained rows of those lists. One used `CHECK` instead of a trigger, which allows SQLite's bulk path.
+- **Backlog.** All relays were cut off from the source for 22 s under load, in a period without schema changes.
+- **Rebuilds.** From the second run on, the schema changes also added and dropped a foreign key.
+
+The other faults were one-way partitions, delay with loss and reordering, pauses, a relay disk wipe, and power loss on each kind of node and
+on all at once. The checkers reported each of 18 kinds of damage planted in a record, ten of them in the traffic.
+
+| Commit | Schema changes | Rule changes | Transactions | States checked | Rows received | Slowest convergence | Result |
+|---|---|---|---|---|---|---|---|
+| 661194d | 39 | 9 | 421,286 | 2,950 | 3,326,696 | 6.4 s | No violation |
+| 00f869c | 46 | 11 | 383,357 | 3,133 | 2,834,445 | 4.6 s | **P2, P4 and P5 violated** at three offices |
+| 01149e6 | 52 | 7 | 406,806 | 3,723 | 3,169,352 | 5.5 s | No violation |
+
+In the second run, the refusing offices lost parked and held rows after a foreign key changed, and no list reported them. An office
+names the tables that have exceptions by their indexes in its own schema. The new key reordered the tables, so the catch-up across
+the rebuild compared the wrong ones. A later migration restored the rows, so `verify` at the end found nothing. A code review found the same bug at
+the same time, and 01149e6 fixes it. The third run had 13 such changes.
+
+Limits and open points:
+
+- The record lacks bytes that a relay sent and an office never read. Only PostgreSQL 15 was used.
+- After the 22 s cut, deliveries resumed within 5 s.
+- With round trips of 40 to 80 ms, 1% loss and a schema or rule change about every 3 s, deliveries paused for up to the whole 20 s of that
+  fault. In the log of one run, each change cancelled the relay's copy for the previous one.
