@@ -52,3 +52,51 @@ The build reads the source's tables from memory, and the page cache was not empt
 - **A large office applies a move slowly.** The same delivery takes a gainer with 5.5 million rows 2.3 to 2.6 times as long as one with 0.7 million, and a loser 11 to 14 s instead of 2 to 3 s, while cores are idle.
 - **A kill before the first checkpoint costs a rebuild.** The 166 s restart copied the source again. The kill came about 40 s after the build, and the data directory had 28 of its 32 GiB shortly before, so the first checkpoint was evidently incomplete.
 - **One move delayed uninvolved offices by up to 8 s.** The cause was not found. The delay equals the time until the last gainer's first message, which suggests that they waited for the planning threads.
+
+## After the memory changes
+
+`2a448a6` and `3c45070` ran alternately on one generated source, on a machine of the same size, with `--loaded-offices 32
+--verified-offices 4`. Each used its own harness. Every run verified 10 to 13 offices, and all were exact. Between the commits lie the
+changes of [relay-memory.md](relay-memory.md#the-heap-grew-with-the-machine), and unrelated ones to capture, transport and offices.
+Cells with three values are in run order.
+
+| | `2a448a6` | `3c45070` |
+|---|---|---|
+| Store, bytes per source row | 40.4–40.6 | 40.5–40.6 |
+| Anonymous bytes per row: after the build | 51.4–52.0 | 41.8–42.0 |
+| at most, at peak load | 47.1–52.8 | 43.1–43.3 |
+| at most, during the move | 50.1–56.2 | 44.8–45.0 |
+| after the move | 50.1–56.2 | 44.0–44.4 |
+| after a restart | 42.7–43.6 | 42.5–42.7 |
+| Resident bytes per row after the move, with mapped images | 93–99 | 87 |
+| Heap in use after the move, MiB | 1,974, 1,679, 1,971 | 408, 798, 554 |
+| Cold build, s | 78.6, 62.2, 61.0 | 64.7, 67.7, 59.3 |
+| Restart after a shutdown, s | 6.0, 6.3, 6.6 | 6.3, 6.3, 6.1 |
+| Restart after a kill, s | 13.5, 15.2, 17.8 | 13.2, 14.5, 10.3 |
+| First load of 32 offices, s | 67.7, 41.3, 45.2 | 47.8, 59.3, 41.4 |
+| Lag at peak load: median, ms | 99, 138, 99 | 105, 108, 139 |
+| p99 | 184, 378, 184 | **262, 376, 423** |
+| worst office's p99 | 193, 570, 248 | 355, 627, 717 |
+| Relay cores at peak | 2.2, 1.9, 1.9 | 2.1, 2.1, 1.8 |
+| Move, s | 22.1, 20.5, 18.3 | 19.3, 17.5, 16.1 |
+| Last gainer's first message, s | 2.6, 2.5, 2.2 | 2.4, 2.7, 2.3 |
+| Median gainer (checksum-only), durable, s | 7.7, 6.3, 6.1 | 6.7, 6.9, 6.6 |
+| Slowest gainer, first message to commit, s | 20.3, 19.2, 17.1 | 18.0, 16.3, 14.6 |
+| Last loser, s | 14.3, 11.5, 12.5 | 11.3, 10.9, 10.0 |
+| Uninvolved offices: p99, s | 2.26, 0.65, 0.83 | 0.59, 0.70, 0.68 |
+| worst office's p99 | 2.97, 2.34, 1.20 | 1.11, 1.05, 0.92 |
+
+Anonymous memory was not sampled during the build.
+
+**The move is limited by the large offices.** The median gainer, which only decodes, has its delivery after 7 s. A real one with
+5.5 million rows needs 15 to 18 s to apply it; see [large-deliveries.md](large-deliveries.md#tables-much-larger-than-the-delivery).
+
+**Uninvolved offices waited behind the move's plans.** A backlog above 4,096 entries went to the same first-in, first-out pool as the
+240 plans. In two moves on 8 cores, the longest uninvolved lag was 14.6 and 6.2 s, and the last gainer's first message came after
+14.8 and 5.8 s. That also fits the 7.1 s above. Deliveries above 65,536 rows now have their own pool. Its effect was not isolated:
+on 8 saturated cores, one pair gave a worst p99 of 2.5 s without it and 2.0 s with it, and another, with 32 cores' threads, 9.5 and 14.5 s.
+
+**One run at 40 million rows failed verification.** A checksum-only gainer's sums were low by the equivalent of about 6,000 prices
+and 500 products. It had timed out and reconnected during the move, which no loaded client did in the eight other runs. A resumed
+transfer drops the inserts of rows that have changed and sends them as updates, which an office upserts and this client ignores.
+That explanation comes from the code and the log; the run was not repeated with a real office.
