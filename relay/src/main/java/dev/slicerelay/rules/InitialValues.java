@@ -4,7 +4,6 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ValueKind;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,6 @@ final class InitialValues {
         String constant =
                 QUOTED_CONSTANT.matcher(declaredDefault).replaceFirst("$1").replace("''", "'");
         return TRIVIAL_VALUE.matcher(value).matches()
-                || List.of("now()", "CURRENT_TIMESTAMP").contains(declaredDefault)
                 || PADDING.matcher(constant)
                         .replaceAll("")
                         .equals(PADDING.matcher(value).replaceAll(""));

@@ -165,13 +165,15 @@ final class RulesCompilerTest {
     void omitsFormerDefaultFromSchema() throws SQLException {
         Definition definition = recompileAfter("""
         ALTER TABLE product ADD kept varchar(9) DEFAULT 'it''s', ADD offset_count int DEFAULT -7, ADD size int DEFAULT 7,
-            ADD dropped text DEFAULT 'secret', ADD replaced int DEFAULT 1234, ADD zero int DEFAULT 0;
+            ADD dropped text DEFAULT 'secret', ADD replaced int DEFAULT 1234, ADD zero int DEFAULT 0,
+            ADD stamp timestamptz DEFAULT '2001-02-03';
+        ALTER TABLE product ALTER stamp SET DEFAULT now();
         ALTER TABLE product ALTER dropped DROP DEFAULT, ALTER replaced SET DEFAULT 12345, ALTER zero DROP DEFAULT
         """);
 
         assertThat(getTable(definition, "product").columns())
                 .extracting(Column::initialValue)
-                .containsExactly(null, null, "it's", "-7", "7", null, null, "0");
+                .containsExactly(null, null, "it's", "-7", "7", null, null, "0", null);
     }
 
     @Test
