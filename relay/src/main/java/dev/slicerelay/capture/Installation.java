@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 
 /** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
 public final class Installation {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private Installation() {}
 

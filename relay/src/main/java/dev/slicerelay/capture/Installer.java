@@ -56,7 +56,8 @@ public final class Installer {
                     connection,
                     Sql.getResource(Installer.class, "store-rules.sql"),
                     rules.getText(),
-                    compilation.bindings());
+                    compilation.bindings(),
+                    compilation.definition().id());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
             return compilation.definition();

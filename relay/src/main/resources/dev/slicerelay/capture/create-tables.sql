@@ -11,7 +11,7 @@ CREATE TABLE slicerelay.installation (
     -- Until then, polling relays leave the next horizon number to a caller that needs it for a pinned snapshot.
     reserved_until timestamptz
 );
-INSERT INTO slicerelay.installation (format_version) VALUES (2);
+INSERT INTO slicerelay.installation (format_version) VALUES (3);
 
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE slicerelay.epoch (

@@ -32,6 +32,20 @@ class InstallerTest {
     }
 
     @Test
+    void equalRulesReplaceTheDefinitionOfAnotherRelease() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        database.execute("UPDATE slicerelay.catalog_state SET state = jsonb_set(state::jsonb, '{definitionId}', '1')");
+        try (Source source = Source.open(database.jdbcUrl())) {
+            assertThatThrownBy(() -> PinnedHorizon.runPinned(source, _ -> true))
+                    .hasMessageContaining("run its init command");
+
+            TestFeed.installRules(database, TestFeed.formatRules("unit"));
+
+            assertThat(PinnedHorizon.<Boolean>runPinned(source, _ -> true)).isTrue();
+        }
+    }
+
+    @Test
     void leavesForeignSchemaOfTheSameName() throws SQLException {
         database.execute("CREATE SCHEMA slicerelay");
         assertThatThrownBy(() -> TestFeed.installRules(database, TestFeed.formatRules("unit")))
