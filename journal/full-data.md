@@ -100,3 +100,16 @@ on 8 saturated cores, one pair gave a worst p99 of 2.5 s without it and 2.0 s wi
 and 500 products. It had timed out and reconnected during the move, which no loaded client did in the eight other runs. A resumed
 transfer drops the inserts of rows that have changed and sends them as updates, which an office upserts and this client ignores.
 That explanation comes from the code and the log; the run was not repeated with a real office.
+
+**The p99 at peak load exceeded 250 ms in all three new runs and in one old run. The cause was not found.** In the two runs with a
+median of 138 and 139 ms, one of each commit, the relay was writing 35 MiB/s to the disk that holds the source's WAL, probably its
+first checkpoint. That does not explain 262 and 376 ms. The JVM and malloc settings alone did not reproduce it. `851bf39` ran
+alternately with the new and the old settings, at 2 million rows, 300 checksum-only clients and 6,000 changes/s, on 8 busy cores:
+
+| p99, ms | First pair | Second | Third, with a load average above 50 |
+|---|---|---|---|
+| New settings | 182 | 183 | 251 |
+| Old settings | 186 | 188 | 269 |
+
+In the first two pairs a trim took at most 35 ms and a pause at most 52 ms. Nothing was isolated at 400 million rows or on 32 cores,
+where four arenas are shared by more threads.
