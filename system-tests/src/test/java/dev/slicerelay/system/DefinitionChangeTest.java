@@ -109,7 +109,8 @@ final class DefinitionChangeTest {
                 ADD c numeric(15, 6) DEFAULT -123456789.000001, ADD d numeric(4, 2) DEFAULT 1, ADD e numeric DEFAULT 1.50,
                 ADD f real DEFAULT 0.1, ADD g float8 DEFAULT 0, ADD h text DEFAULT E'it''s \\\\ ), "?" {fn x} --\\né😀',
                 ADD i text DEFAULT '', ADD j text DEFAULT 'NULL', ADD k char(4) DEFAULT '007', ADD l bytea DEFAULT '\\x00ff',
-                ADD m date DEFAULT 'infinity', ADD n timestamptz DEFAULT now(), ADD o time DEFAULT '24:00',
+                ADD m date DEFAULT 'infinity', ADD n timestamptz DEFAULT '2020-01-02 03:04:05.678+01',
+                ADD o time DEFAULT '24:00',
                 ADD p int[] DEFAULT '{{1,NULL},{2,3}}', ADD q text[] DEFAULT '{}', ADD r jsonb DEFAULT '{"a": 1.0}',
                 ADD s interval DEFAULT '-1 day 2 hours', ADD t money DEFAULT 1.5, ADD u bit(3) DEFAULT '101'
             """, "ALTER TABLE price DROP amount, DROP b")) {
