@@ -134,15 +134,17 @@ on all at once. The checkers reported each of 18 kinds of damage planted in a re
 | 661194d | 39 | 9 | 421,286 | 2,950 | 3,326,696 | 6.4 s | No violation |
 | 00f869c | 46 | 11 | 383,357 | 3,133 | 2,834,445 | 4.6 s | **P2, P4 and P5 violated** at three offices |
 | 01149e6 | 52 | 7 | 406,806 | 3,723 | 3,169,352 | 5.5 s | No violation |
+| 851bf39, after the last fix | 50 | 10 | 406,186 | 3,323 | 3,095,790 | 4.8 s | No violation |
 
 In the second run, the refusing offices lost parked and held rows after a foreign key changed, and no list reported them. An office
 names the tables that have exceptions by their indexes in its own schema. The new key reordered the tables, so the catch-up across
 the rebuild compared the wrong ones. A later migration restored the rows, so `verify` at the end found nothing. A code review found the same bug at
-the same time, and 01149e6 fixes it. The third run had 13 such changes.
+the same time, and 01149e6 fixes it. The next two runs had 13 and 12 such changes.
 
 Limits and open points:
 
 - The record lacks bytes that a relay sent and an office never read. Only PostgreSQL 15 was used.
-- After the 22 s cut, deliveries resumed within 5 s.
+- After the 22 s cut, deliveries resumed within 5 s. When two relays regained the source after a 14 s one-way cut, just as the third became
+  unreachable, deliveries resumed after 12 to 22 s. The cause was not examined.
 - With round trips of 40 to 80 ms, 1% loss and a schema or rule change about every 3 s, deliveries paused for up to the whole 20 s of that
   fault. In the log of one run, each change cancelled the relay's copy for the previous one.
