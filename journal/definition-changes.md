@@ -126,6 +126,16 @@ ten changes, 50 offices were compared with SQL and were exact.
 | Take an added column's value from the first copied row | That row is outside most slices |
 | A chunk that sets a column in all rows | It rewrites the table, and a local constraint would refuse the whole statement |
 
+### With 1,500 offices
+
+`--scenarios schema-changes` ran on the fleet at 75cb22c and on the wide fleet at 851bf39;
+[performance.md](../docs/performance.md#schema-changes-with-many-offices) has the times. The column in `product` fell from
+209–282 s to 7.7 s, and the three relays used equal CPU.
+
+The change of type still takes 69 s on the fleet. Its relays were over half idle meanwhile, and its office machines not at all: first
+hashing, then writing up to 750 MiB/s. Three times the machines need 35 s for larger slices. A new foreign key is bound by the
+rebuild, whose copy takes twice as long at peak load as without it.
+
 ### Bugs
 
 The simulation found none of these. Its offices have no exceptions, and it neither renames columns nor adds tables.
@@ -135,6 +145,7 @@ The simulation found none of these. Its offices have no exceptions, and it neith
 | A review's fuzz test | An office that missed `ADD c`, `DROP b` and `RENAME c TO b` matched by name and kept the values of `b`. Only a removal *before* an addition had led to a comparison. The same held for a column that a rebuild appended. | Either order leads to one. |
 | The fuzz test, and the promise audit | An office reports the tables with exceptions as indexes in its old schema. After a rebuild that moved them, the wrong tables were compared, and parked and held rows were lost. | The relay maps the indexes. |
 | The promise audit | The catalog keeps a column's first default after `DROP DEFAULT`, when it may be the data of one office. Every office received it. | Such a value is used only if it is 0, 1, a boolean or empty. |
+| The design review | A column whose default was `now()` kept the fast path, although that default may have replaced a constant. | Its rows are sent as updates, like those of `random()`. |
 | The benchmark | One task wrote to the summary's file without its lock. The checksum failed, and all offices were compared: 114 s. | The lock |
 | Reading | A SQLite column that a view kept from being dropped retained its default, so new rows had values that blocked its return. | The default is removed. |
 

@@ -59,6 +59,9 @@ On 52241d7, after the [trigger lock](trigger-lock.md) fix, eight runs with `--fa
 Two came close to the limit of 60 s. In both, all three relays had just been restarted, and on the overloaded machine the first
 took 17 to 26 s of that time to listen. Each seed was then run alone on a machine, and converged within 8.0 and 7.7 s.
 
+On 42201e5 the same eight runs, two at a time on each machine, passed again: 1,274 faults, 121 schema and rule changes, 24,705 states,
+none wrong, and a slowest convergence of 10.2 s.
+
 ## What the tests found
 
 No wrong row. The rule against unexplained warnings found three wrong reports, all fixed:

@@ -95,3 +95,19 @@ the 117 gaps above 0.6 s were there.
 
 **The slowest machine decides a move.** The eight machines finished after 11 to 31 s. Each has 16 to 34 gainers, which commit in groups of
 eight, every 3 to 6 s depending on the processor. The slowest machine was 2 to 6% idle, so a better order of the same work cannot gain more.
+
+## The final runs
+
+| Commit | Machines | Move, s | Floor | Last loser | Worst uninvolved p99 | Peak p99 |
+|---|---|---|---|---|---|---|
+| 75cb22c, after eight schema changes | D, 8 | 23.1, 22.4, 24.0 | | 6.6, 6.3, 7.5 | 1.4, 1.2, 1.0 | 232 ms |
+| 42201e5 | E, 8 | 19.2, 18.9, 19.8 | 10.9 | 5.9, 4.5, 6.3 | 1.1, 1.5, 1.1 | 226 ms |
+| 42201e5, 10 Mbit/s | E, 8 | 22.1, 23.2, 23.0 | 10.9 | 3.8, 3.4, 5.4 | 1.0, 0.8, 0.7 | 238 ms |
+| 851bf39 | F, 24 | 11.2, 10.8, 11.8 | 8.8 | 4.5, 3.8, 4.1 | 1.0, 0.9, 1.3 | 232 ms |
+
+Nothing since 52241d7 made a gainer cheaper ([gainer-profile.md](gainer-profile.md)). The floors fell with the moves, so the shorter
+times are those of faster machines.
+
+The relay's [new memory options](relay-memory.md#the-heap-grew-with-the-machine) were suspected of raising the lag at peak. One run
+with the former options on machines E gave a p99 of 213 ms against 226, the same median, and 2,450 MiB for a relay against 1,790.
+That is too little to explain the 262 to 423 ms of [full-data.md](full-data.md), whose offices also got 4 KiB pages on a shared disk.

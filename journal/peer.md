@@ -60,6 +60,17 @@ Every run verified 52 offices.
 - At each rate that failed with SQLite offices, the writers fell behind, and the source wrote only 25 to 36 MiB/s. With seed 3 that
   happened already at 13,454 changes/s. The cause was not profiled.
 
+The same command on 42201e5, with [80 ms between deliveries](live-deliveries.md#the-interval-with-few-offices). Every run verified 52 offices.
+
+| | Logical replication | SQLite offices | PostgreSQL offices |
+|---|---|---|---|
+| Move, s | 40.5 / 33.7 / 41.9 | 6.8 / 7.0 / 3.9 | 16.4 / 24.4 / 26.5 |
+| Sustainable changes/s | 3,364 / 3,364 / 4,000 | 22,627 / 19,027 / 19,027 | 22,627 / 16,000 / 13,454 |
+| Central cores at the peer's rate | 4.02 / 3.96 / 4.78 | 1.19 / 1.19 / 1.49 | 1.15 / 1.24 / 1.30 |
+| p99 lag at the peer's rate, ms | 263 / 193 / 679 | 103 / 103 / 104 | 118 / 172 / 203 |
+
+No other run of this move took less than 5.3 s, so the 3.9 s may be a change in that machine's speed between the two systems.
+
 ## What limited each figure in the first rounds
 
 - **The move** is bound by office CPU: SQLite offices use 5.8 to 6.1 of the 8 cores during it, and the relay 0.7 to 0.9.
