@@ -60,7 +60,7 @@ Two came close to the limit of 60 s. In both, all three relays had just been res
 took 17 to 26 s of that time to listen. Each seed was then run alone on a machine, and converged within 8.0 and 7.7 s.
 
 On 42201e5 the same eight runs, two at a time on each machine, passed again: 1,274 faults, 121 schema and rule changes, 24,705 states,
-none wrong, and a slowest convergence of 10.2 s.
+none wrong, and a slowest convergence of 10.2 s. So did four on 851bf39, with 590 faults, 58 changes, 12,118 states and 22.2 s.
 
 ## What the tests found
 

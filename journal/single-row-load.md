@@ -47,3 +47,19 @@ One run of the scenario had the source and the load on machine A, and one relay 
 `fleet --rows 5000000 --offices 60 --gainers 16 --losers 4 --moves 1 --moved-prices 30000 --scenarios single-row --seconds 60`.
 It achieved 9,264/s, with a lag p99 of 218 ms and 223 ms for the worst office. The ten verified offices were exact. The limit there is
 the source's CPU: PostgreSQL used 6.1 cores, or 660 µs a transaction against 470 on machine B, and the harness 1.2.
+
+## The replay without the lock
+
+Removing the generator's lock lowered the rate of the replay, which offers 50,000 changes/s in larger transactions to a saturated
+source. Each column is one set of three machines, with one relay and 500 checksum-only clients. A rate above 50,000 includes the
+warm-up's backlog.
+
+| Thousand changes/s, and lag p99 | Machines 1 | Machines 2 |
+|---|---|---|
+| 2a448a6 | 55.3, 0.42 s; 54.4, 0.49 s | 45.3, 0.46 s |
+| 42201e5 | 37.6, 1.95 s | 38.6, 0.90 s; 34.8, 1.61 s |
+| 42201e5 with the `TransactionMix` of 2a448a6 | 47.5, 1.10 s | 51.3, 0.50 s |
+
+The first guess was the journal view's new expressions for large records. A batch's query took 0.89–0.93 ms with them and 0.72–0.93 ms
+without. The generator explains most of the difference, probably because its lock kept many of the 200 clients out of the source.
+It stays lock-free, since a load whose clients wait for each other is not open-loop.

@@ -101,3 +101,18 @@ delivery, the session kept that transfer for the resume timeout, and its plan pi
 return to this relay released it sooner. `InterruptedDeliveryTest` reproduces the pin. `2a448a6` had one such ramp, from 11 to 37
 MiB in 150 s. With the fix the disk never exceeded 14 MiB, in 35 and 14 minutes. An interrupted large transfer or reconciliation
 still pins its versions for up to 10 minutes, by design.
+
+## The final soak
+
+An hour on 42201e5, alone on an 8-core machine, passed with 932 faults and 87,195 states, none wrong.
+
+| MiB | Maximum of the first half | Maximum of the last quarter |
+|---|---|---|
+| The relay that is never restarted: resident memory | 453 | 455 |
+| Its disk | 14.1 | 14.6 |
+| The office that is never restarted: resident memory | 94 | 92 |
+| Its files | 16.7 | 16.7 |
+| Journal | 12.2 | 11.5 |
+| Horizon table | 0.26 | 0.24 |
+
+That relay's anonymous memory was 388 MiB after 10 minutes and 401 after 60. Compiled code accounts for 11 MiB of the difference.
