@@ -54,3 +54,25 @@ Command: `tools/benchmark single-host --moves 1`. Machine: a virtual machine wit
 The median is 35% lower, but the baseline's best run equals it, so these runs alone do not establish a gain in the main number. Nor is it better than the 38.9 to 42.9 s that `8016c48` records, from another machine of this size. The gains for losing and uninvolved offices lie well outside the baseline's range.
 
 The shared disk seems to be the limit: four runs wrote at 700 to 750 MiB/s, and the baseline's fast run at 1,182. `d00adc4` writes 40% less. The warnings that were read, the first two of each run, were read timeouts while an office connected to a relay.
+
+## The final commit against the baseline
+
+**The comparison at full size failed.** A run of each commit exceeded a timeout of 700 s, and the other four ended with exceptions whose
+messages were not kept. The first killed run may have left the disk full.
+
+The comparison was then made with 60 offices, 40 gainers and 8 losers; [performance.md](../docs/performance.md#against-the-baseline)
+has the command. The product is that of 851bf39. Every run verified 9 to 15 offices, and all were exact.
+
+| | Baseline | Final |
+|---|---|---|
+| One machine with 32 cores, alternately: reassignment time | 12.5, 9.4, 9.4 s | 9.4, 8.9, 7.8 s |
+| Median gainer's first message | 0.65, 0.40, 0.45 s | 1.69, 1.33, 1.00 s |
+| Last losing office | 6.3, 5.3, 5.6 s | 5.5, 4.1, 3.9 s |
+| Uninvolved offices' p99 | 7.1, 2.7, 3.9 s | 1.5, 0.7, 0.8 s |
+| One pair on each of three overloaded 8-core machines: reassignment time | 63.7, 89.6, 100.3 s | 51.0, 93.6, 87.4 s |
+| Median gainer's first message | 1.5, 9.6, 6.6 s | 1.8, 7.4, 6.2 s |
+| Last losing office | 27.9, 24.3, 67.4 s | 10.4, 19.4, 21.3 s |
+| Uninvolved offices' p99 | 39.5, 18.0, 74.4 s | 4.3, 11.7, 17.7 s |
+
+The gain is in the losing and uninvolved offices. None is established for the main number. The later first message on 32 cores was
+not profiled; on the fleets it comes after 0.6 to 1.0 s.
