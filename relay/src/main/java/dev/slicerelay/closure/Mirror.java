@@ -260,11 +260,6 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     @Override
-    public int countOffices() {
-        return offices.countOffices();
-    }
-
-    @Override
     public int getSlotLimit() {
         return offices.getSlotLimit();
     }

@@ -21,7 +21,7 @@ import java.util.Map;
 
 /**
  * Gives a slot to each office that has ever existed in this store. A deleted office keeps its slot and stays in the office
- * sets, so recreating it changes no set. Only {@link #findSlot} and {@link #countOffices} may run concurrently with the writer.
+ * sets, so recreating it changes no set. Only {@link #findSlot} and {@link #getSlots} may run concurrently with the writer.
  */
 final class OfficeDirectory {
     private final SetStore sets;
@@ -55,10 +55,6 @@ final class OfficeDirectory {
 
     Map<String, Integer> getSlots() {
         return committedSlotsById;
-    }
-
-    int countOffices() {
-        return committedSlotsById.size();
     }
 
     int getSlotLimit() {

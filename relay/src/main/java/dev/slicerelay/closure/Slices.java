@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * Read access to the rows and their office sets at the last committed horizon.
  *
- * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets}, {@link #findOfficeSlot} and {@link #countOffices} may be
+ * <p>{@link #getDefinition}, {@link #getImages}, {@link #getSets}, {@link #findOfficeSlot} and {@link #getOfficeSlots} may be
  * called at any time.
  * The other methods may run concurrently with each other, and the caller excludes the writer.
  *
@@ -46,8 +46,6 @@ public interface Slices {
 
     /** Returns the result of {@link #findOfficeSlot} for each office. */
     Map<String, Integer> getOfficeSlots();
-
-    int countOffices();
 
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();

@@ -239,7 +239,7 @@ public final class Ledger {
 
     /** Returns the number of offices at the head. Never blocks. */
     public int countOffices() {
-        return slices.countOffices();
+        return slices.getOfficeSlots().size();
     }
 
     public RowImages getImages() {
