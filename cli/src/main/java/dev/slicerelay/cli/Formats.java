@@ -1,10 +1,12 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.model.Warning;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Formats values for a terminal. */
 final class Formats {
@@ -41,6 +43,13 @@ final class Formats {
 
     static String formatConstant(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    /** Returns one terminated line for each warning. */
+    static String formatWarnings(List<Warning> warnings) {
+        return warnings.stream()
+                .map(warning -> "Warning: " + escapeControls(warning.text()) + "\n")
+                .collect(Collectors.joining());
     }
 
     static String formatList(List<String> values) {

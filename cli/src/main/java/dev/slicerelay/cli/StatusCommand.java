@@ -24,6 +24,7 @@ final class StatusCommand extends SourceCommand {
                 fleet,
                 Stream.of(
                                 String.join("\n", fleet.problems()),
+                                Formats.formatWarnings(fleet.warnings()),
                                 formatCapture(fleet.source()),
                                 formatRelays(fleet),
                                 formatOffices(fleet))

@@ -6,6 +6,7 @@ import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -55,7 +56,7 @@ final class VerifyCommand extends SourceCommand {
             List<RowDifference> differences,
             String error) {}
 
-    private record Result(boolean exact, List<OfficeResult> offices, List<String> skipped) {}
+    private record Result(boolean exact, List<OfficeResult> offices, List<String> skipped, List<Warning> warnings) {}
 
     @Override
     int runCommand(Source source) throws SQLException, InterruptedException {
@@ -72,15 +73,18 @@ final class VerifyCommand extends SourceCommand {
                         progress.setActivity("Verified " + results.size() + " of " + selectedIds.size() + " offices");
                     });
         }
+        List<Warning> warnings = fleet.listWarnings(Warning.Kind.TABLE_AWAITS_INIT);
         boolean exact = !results.isEmpty()
+                && warnings.isEmpty()
                 && results.stream()
                         .allMatch(office -> office.result() == Outcome.EXACT || office.result() == Outcome.REPAIRED);
         List<String> skipped = officeIds.isEmpty() ? listOffices(fleet, false) : List.of();
         printResult(
-                new Result(exact, results, skipped),
+                new Result(exact, results, skipped, warnings),
                 (results.isEmpty()
                                 ? "No office is connected.\n"
                                 : results.stream().map(this::formatResult).collect(Collectors.joining()))
+                        + Formats.formatWarnings(warnings)
                         + (skipped.isEmpty() ? "" : "Skipped, because not connected: " + Formats.formatList(skipped)));
         return exact ? ExitCode.OK : ExitCode.SOFTWARE;
     }

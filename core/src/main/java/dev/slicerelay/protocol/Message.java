@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Message {
     /** The protocol version, which each opening message carries on the wire. */
-    int VERSION = 3;
+    int VERSION = 4;
 
     /**
      * Opens an office's session.

@@ -5,6 +5,7 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Message.Ack;
 import dev.slicerelay.protocol.Message.AdminRequest;
 import dev.slicerelay.protocol.Message.AdminResponse;
@@ -199,7 +200,9 @@ public final class MessageCodec {
                             value.retainedCount(),
                             value.exceptionTables(),
                             value.auditRequested(),
-                            value.error());
+                            value.error(),
+                            value.warnings());
+                case Warning value -> writeFields(output, value.kind(), value.text());
                 case ExceptionEntry value ->
                     writeFields(
                             output,
@@ -245,7 +248,8 @@ public final class MessageCodec {
                 input.readVarint(),
                 input.readList(() -> readCount(input)),
                 input.readBoolean(),
-                input.readString());
+                input.readString(),
+                input.readList(() -> new Warning(input.readEnum(Warning.Kind.values()), input.readString())));
     }
 
     private static ExceptionEntry readEntry(ByteReader input) {

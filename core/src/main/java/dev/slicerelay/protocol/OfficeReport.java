@@ -1,6 +1,7 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param exceptionTables a superset of the tables with parked, held or retained rows, as indexes into the office's schema
  * @param auditRequested true if something other than a delivery may have changed replicated rows since the last inspection
  * @param error why the last delivery could not be applied, or empty
+ * @param warnings what {@code status} shows for the office. Each change is written to the source, so round figures.
  */
 public record OfficeReport(
         Position position,
@@ -19,7 +21,30 @@ public record OfficeReport(
         long retainedCount,
         List<Integer> exceptionTables,
         boolean auditRequested,
-        String error) {
+        String error,
+        List<Warning> warnings) {
+    /** Creates a report without warnings. */
+    public OfficeReport(
+            Position position,
+            long rowCount,
+            long parkedCount,
+            long heldCount,
+            long retainedCount,
+            List<Integer> exceptionTables,
+            boolean auditRequested,
+            String error) {
+        this(
+                position,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                exceptionTables,
+                auditRequested,
+                error,
+                List.of());
+    }
+
     public long countExceptions() {
         return parkedCount + heldCount + retainedCount;
     }

@@ -283,7 +283,8 @@ public final class OfficeSession implements AutoCloseable {
                 stored.retainedCount(),
                 stored.exceptionTables(),
                 stored.auditRequested() || inspections.isAuditInterrupted(),
-                ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error));
+                ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error),
+                stored.warnings());
     }
 
     private void recordError(Throwable failure) {

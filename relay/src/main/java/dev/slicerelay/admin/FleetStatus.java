@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Source;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,15 +13,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a whole installation, read from the source alone.
  *
  * @param problems what stops deliveries, each with its fix
+ * @param warnings what else needs an operator
  * @param offices every office that has a token or has connected, worst first
  */
-public record FleetStatus(Capture source, List<String> problems, List<RelayStatus> relays, List<OfficeStatus> offices) {
+public record FleetStatus(
+        Capture source,
+        List<String> problems,
+        List<Warning> warnings,
+        List<RelayStatus> relays,
+        List<OfficeStatus> offices) {
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(200);
     private static final String PAUSED_PREFIX = "Delivery is paused: ";
 
@@ -40,10 +48,13 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
         SourceStatus status = SourceStatus.read(source);
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
+        List<Warning> warnings;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
+            warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
+        warnings.addAll(listNodeWarnings(relayRows, officeRows));
         List<RelayStatus> relays = relayRows.stream()
                 .map(relay -> RelayStatus.of(
                         relay,
@@ -68,7 +79,7 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
                 oldest == null
                         ? null
                         : new OldestTransaction(oldest.pid(), oldest.age().toMillis()));
-        return new FleetStatus(capture, listProblems(status, relays, offices), relays, offices);
+        return new FleetStatus(capture, listProblems(status, relays, offices), warnings, relays, offices);
     }
 
     /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay. */
@@ -81,6 +92,10 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
             fleet = read(source);
         }
         return fleet;
+    }
+
+    public List<Warning> listWarnings(Warning.Kind kind) {
+        return warnings.stream().filter(warning -> warning.kind() == kind).toList();
     }
 
     public Optional<OfficeStatus> findOffice(String officeId) {
@@ -101,12 +116,30 @@ public record FleetStatus(Capture source, List<String> problems, List<RelayStatu
                 problems.stream()
                         .map(problem -> problem.startsWith(PAUSED_PREFIX) ? PAUSED_PREFIX + replacement : problem)
                         .toList(),
+                warnings.stream()
+                        .map(warning -> new Warning(warning.kind(), replacement))
+                        .toList(),
                 relays.stream()
                         .map(relay -> relay.detail().isEmpty() ? relay : relay.withDetail(replacement))
                         .toList(),
                 offices.stream()
                         .map(office -> office.error().isEmpty() ? office : office.withError(replacement))
                         .toList());
+    }
+
+    /** Relays see the same data, so a warning that several report is listed once. */
+    private static List<Warning> listNodeWarnings(
+            List<PublishedState.RelayRow> relays, List<PublishedState.OfficeRow> offices) {
+        return Stream.concat(
+                        relays.stream()
+                                .filter(PublishedState.RelayRow::up)
+                                .flatMap(relay -> relay.report().warnings().stream())
+                                .distinct(),
+                        offices.stream()
+                                .filter(PublishedState.OfficeRow::hasToken)
+                                .flatMap(office -> office.report().warnings().stream()
+                                        .map(warning -> warning.withReporter("Office " + office.id()))))
+                .toList();
     }
 
     private static List<String> listProblems(

@@ -3,6 +3,7 @@ package dev.slicerelay.admin;
 import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +35,11 @@ public interface RelayOperations {
     RelayState getState();
 
     List<SessionStatus> listSessions();
+
+    /** Returns the warnings that only a relay can detect. It is called several times a second, and must not block. */
+    default List<Warning> listWarnings() {
+        return List.of();
+    }
 
     /** Asks a connected office to retry now. Returns false if it is not connected to this relay. */
     boolean retryParked(String officeId);

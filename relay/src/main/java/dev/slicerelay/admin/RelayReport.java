@@ -1,9 +1,18 @@
 package dev.slicerelay.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.slicerelay.model.Warning;
+import java.util.List;
+
 /**
  * What a relay publishes about itself.
  *
  * @param lagMillis the age of the oldest horizon that the relay has not applied
  */
 record RelayReport(
-        RelayOperations.RelayState state, long lagMillis, long changesPerSecond, long deliveredRowsPerSecond) {}
+        RelayOperations.RelayState state,
+        long lagMillis,
+        long changesPerSecond,
+        long deliveredRowsPerSecond,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings) {}

@@ -1,8 +1,10 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +36,14 @@ final class RelayTable {
     void storeRelayIfDue(
             Connection connection,
             RelayOperations.RelayState state,
+            List<Warning> warnings,
             long lagMillis,
             long awaitedHorizon,
             boolean running)
             throws SQLException {
         long nanos = System.nanoTime();
         long deliveredRowCount = statistics.getRowCount();
-        RelayReport report = new RelayReport(state, lagMillis, 0, 0);
+        RelayReport report = new RelayReport(state, lagMillis, 0, 0, warnings);
         if (storedRelay != null && running) {
             RelayOperations.RelayState storedState = storedRelay.report().state();
             long elapsedNanos = nanos - storedRelay.nanos();
@@ -48,7 +51,8 @@ final class RelayTable {
                     state,
                     lagMillis,
                     Math.round((state.changeCount() - storedState.changeCount()) * 1e9 / elapsedNanos),
-                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos));
+                    Math.round((deliveredRowCount - storedRelay.deliveredRowCount()) * 1e9 / elapsedNanos),
+                    warnings);
             boolean reachedHorizon = storedState.position().horizon() < awaitedHorizon
                     && awaitedHorizon <= state.position().horizon();
             long intervalNanos = report.equals(storedRelay.report()) ? IDLE_INTERVAL_NANOS : PROGRESS_INTERVAL_NANOS;

@@ -1,8 +1,12 @@
 package dev.slicerelay.admin;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.OfficeReport;
+import java.util.List;
 
 /**
  * What a relay publishes about one office. The components are those of {@link SessionStatus} and its report.
@@ -24,12 +28,14 @@ record SessionReport(
         long sentRowCount,
         long expectedRowCount,
         long repairedRowCount,
-        String error) {
+        String error,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings) {
     static final SessionReport NONE = new SessionReport(
-            SessionStatus.Phase.CONNECTING, Position.NONE, Position.NONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, "");
+            SessionStatus.Phase.CONNECTING, Position.NONE, Position.NONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", List.of());
 
     private static final long MIN_SILENCE_MILLIS = 5_000;
-    private static final int MAX_ERROR_LENGTH = 2_000;
+    private static final int MAX_TEXT_LENGTH = 2_000;
+    private static final int MAX_WARNING_COUNT = 20;
 
     static SessionReport of(SessionStatus status, long listedCount) {
         OfficeReport report = status.report();
@@ -47,7 +53,15 @@ record SessionReport(
                 status.sentRowCount(),
                 status.expectedRowCount(),
                 status.repairedRowCount(),
-                report.error().substring(0, Math.min(report.error().length(), MAX_ERROR_LENGTH)));
+                truncateText(report.error()),
+                report.warnings().stream()
+                        .limit(MAX_WARNING_COUNT)
+                        .map(warning -> new Warning(warning.kind(), truncateText(warning.text())))
+                        .toList());
+    }
+
+    private static String truncateText(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
     }
 
     /** Returns the newest position that describes the office's rows. */

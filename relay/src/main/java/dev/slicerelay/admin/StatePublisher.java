@@ -164,7 +164,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         operations.listSessions().forEach(status -> updateSession(status, running, nanos));
         sessions.closeOtherSessions(
                 nanos, !stopping && state.ready() && operations.getState().ready());
-        relayTable.storeRelayIfDue(connection, state, poll.relayLagMillis(), poll.awaitedHorizon(), running);
+        relayTable.storeRelayIfDue(
+                connection, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
         sessions.storeDueSessions(connection, poll.awaitedHorizon(), poll.clockOffsetMicros());
     }
 

@@ -4,6 +4,7 @@ import dev.slicerelay.admin.DeliveryStatistics;
 import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.model.Warning;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -77,6 +78,15 @@ final class Metrics {
                 "capture_blocked",
                 "1 if delivery is paused until an operator acts",
                 (fleet, gauge) -> gauge.call(fleet.source().blocked() ? 1 : 0));
+        addFleetGauge(
+                "warnings",
+                "Warnings that status shows",
+                (fleet, gauge) -> {
+                    for (Warning.Kind kind : Warning.Kind.values()) {
+                        gauge.call(fleet.listWarnings(kind).size(), kind.name().toLowerCase(Locale.ROOT));
+                    }
+                },
+                "kind");
         addFleetGauge(
                 "journal_bytes",
                 "Size of the journal in the source",

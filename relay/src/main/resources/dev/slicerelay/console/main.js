@@ -1,7 +1,7 @@
 import { clearPassword, fetchResource, storePassword } from './api.js';
-import { createError, getElement, setContent } from './dom.js';
+import { createElement, createError, getElement, setContent } from './dom.js';
 import { renderFleetPage } from './fleet.js';
-import { formatTime } from './format.js';
+import { formatState, formatTime } from './format.js';
 import { clearRowData, renderOfficePage } from './office.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
@@ -13,11 +13,20 @@ let failure = '';
 let refreshCount = 0;
 let showAllOffices = false;
 
+function createWarning({ kind, text }) {
+  return createElement('p', { class: 'message warning' }, createElement('b', {}, `${formatState(kind)}: `), text);
+}
+
+function createMessages() {
+  if (failure) return [createError(failure)];
+  return view.fleet ? [...view.fleet.problems.map(createError), ...view.fleet.warnings.map(createWarning)] : [];
+}
+
 function renderPage() {
   const officeId = new URLSearchParams(location.hash.slice(1)).get('office');
   document.title = officeId === null ? 'slicerelay' : `Office ${officeId} · slicerelay`;
   document.querySelector('main').classList.toggle('stale', failure !== '');
-  setContent('problems', ...(failure ? [failure] : (view.fleet?.problems ?? [])).map(createError));
+  setContent('problems', ...createMessages());
   getElement('sign-in').hidden = view.signedIn || !view.confidential;
   getElement('sign-out').hidden = !view.signedIn;
   getElement('use-tls').hidden = view.confidential;

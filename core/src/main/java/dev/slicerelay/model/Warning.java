@@ -1,0 +1,28 @@
+package dev.slicerelay.model;
+
+/**
+ * A condition that needs an operator but does not stop deliveries.
+ *
+ * @param text full sentences that name the object and the fix. The text must not quote a row's key or values.
+ */
+public record Warning(Kind kind, String text) {
+    /** In lower case, the {@code kind} in JSON and in the metric {@code slicerelay_warnings}. The wire has the ordinal. */
+    public enum Kind {
+        /** A replicated table references one that the last {@code init} did not reach. It makes {@code verify} fail. */
+        TABLE_AWAITS_INIT,
+        TABLES_PUBLISHED,
+        SYNCHRONOUS_STANDBY_WAIT,
+        ROTATION_OVERDUE,
+        JOURNAL_PINNED,
+        NUMERIC_BLOB,
+        TOKENS_SUSPENDED,
+        OFFICE_WAL_LARGE,
+        FOREIGN_KEY_UNMET,
+        OFFICE_NEEDS_UPGRADE
+    }
+
+    /** Returns this warning as reported by {@code node}, such as "Office 7". */
+    public Warning withReporter(String node) {
+        return new Warning(kind, node + ": " + text);
+    }
+}
