@@ -16,8 +16,6 @@ import java.util.stream.Collectors;
 
 /** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
 public final class Installation {
-    private static final int FORMAT_VERSION = 3;
-
     private Installation() {}
 
     record StoredRules(String text, String bindings) {
@@ -76,16 +74,23 @@ public final class Installation {
         return access.isPresent();
     }
 
+    /** Returns the bindings of the installed rules, also from a schema that awaits its migration. */
+    static Optional<String> findBindings(Connection connection) throws SQLException {
+        return SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
+                ? Optional.empty()
+                : Sql.queryFirstRow(
+                        connection, Sql.getResource(Installation.class, "read-bindings.sql"), row -> row.getString(1));
+    }
+
     static Optional<StoredRules> findRules(Connection connection) throws SQLException {
-        if (!hasSchema(connection)) {
+        int version = SourceSchema.readVersion(connection);
+        if (version == SourceSchema.NOT_INSTALLED) {
             return Optional.empty();
         }
-        for (int version : Sql.queryRows(
-                connection, Sql.getResource(Installation.class, "read-format-version.sql"), row -> row.getInt(1))) {
-            if (version != FORMAT_VERSION) {
-                throw new ConfigurationException("the source's slicerelay schema has format version " + version
-                        + ", but this program reads version " + FORMAT_VERSION + "; use the release that installed it");
-            }
+        if (version != SourceSchema.VERSION) {
+            throw new ConfigurationException(
+                    "the source's slicerelay schema has format version " + version + "; to migrate it to version "
+                            + SourceSchema.VERSION + ", run: slicerelay init --source URL --rules FILE");
         }
         return Sql.queryFirstRow(
                 connection,

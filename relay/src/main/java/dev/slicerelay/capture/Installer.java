@@ -11,18 +11,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Creates, changes and removes capture in a source while its writers keep working. */
 public final class Installer {
     private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(10);
     private static final RetryLimit RETRY_LIMIT = new RetryLimit(LOCK_RETRY_TIMEOUT);
-    private static final List<String> SCHEMA_SCRIPTS = List.of(
-            "create-tables.sql",
-            "create-trigger-functions.sql",
-            "create-trigger-change-functions.sql",
-            "create-horizon-functions.sql",
-            "mark-objects.sql");
 
     private final Source source;
 
@@ -33,20 +26,14 @@ public final class Installer {
     /**
      * Installs or replaces the rules, which take effect at one horizon. Invalid rules change nothing.
      *
-     * @param extraScripts idempotent SQL that creates the objects of other packages in the schema {@code slicerelay}
+     * @param extraScripts the scripts of other packages, as {@link SourceSchema} describes them
      */
     public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
-            boolean hasSchema = Installation.hasSchema(connection);
             Compilation compilation = compileRules(rules);
-            if (hasSchema) {
-                Installation.requireSameOrigin(connection);
-            } else {
-                createSchema(connection);
-            }
-            for (String script : extraScripts) {
-                Sql.executeScript(connection, script + ";\n" + Sql.getResource(Installer.class, "mark-objects.sql"));
-            }
+            // A restored dump of an older schema is migrated too, because accept-history needs the current one.
+            SourceSchema.migrateSchema(connection, extraScripts, LOCK_RETRY_TIMEOUT);
+            Installation.requireSameOrigin(connection);
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
             // unavailable.
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
@@ -101,33 +88,7 @@ public final class Installer {
     public Compilation compileRules(RulesFile rules) throws SQLException {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             return RulesCompiler.rebind(
-                    snapshot,
-                    rules,
-                    Installation.findRules(snapshot)
-                            .map(Installation.StoredRules::bindings)
-                            .orElse(null));
-        }
-    }
-
-    private static void createSchema(Connection connection) throws SQLException {
-        try {
-            Sql.executeScript(
-                    connection,
-                    SCHEMA_SCRIPTS.stream()
-                            .map(name -> Sql.getResource(Installer.class, name))
-                            .collect(Collectors.joining("\n", "BEGIN;\n", "COMMIT")));
-        } catch (SQLException e) {
-            switch (String.valueOf(e.getSQLState())) {
-                case "42501" ->
-                    throw new ConfigurationException(
-                            "this role cannot create the schema slicerelay; GRANT CREATE ON DATABASE to it ("
-                                    + e.getMessage() + ")",
-                            e);
-                case "42P06" ->
-                    throw new ConfigurationException(
-                            "the source has a schema named slicerelay that init did not create; rename or drop it", e);
-                default -> throw e;
-            }
+                    snapshot, rules, Installation.findBindings(snapshot).orElse(null));
         }
     }
 

@@ -1,15 +1,15 @@
-CREATE FUNCTION slicerelay.to_micros(instant timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION slicerelay.to_micros(instant timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
     SELECT (extract(epoch FROM instant) * 1000000)::bigint
 $$;
 
-CREATE FUNCTION slicerelay.get_origin() RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.get_origin() RETURNS text LANGUAGE sql AS $$
     SELECT concat_ws('/', system_identifier, oid, 'slicerelay.horizon'::regclass::oid)
     FROM pg_control_system(), pg_database WHERE datname = current_database()
 $$;
 
 -- Changes with every write to a catalog row that describes the given objects, with the rules, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
-CREATE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[]) RETURNS bigint LANGUAGE plpgsql STABLE
+CREATE OR REPLACE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[]) RETURNS bigint LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
     RETURN (
@@ -35,7 +35,7 @@ BEGIN
 END $$;
 
 -- The ids of the transactions that have ended in snapshot later and had not in snapshot earlier.
-CREATE FUNCTION slicerelay.subtract_snapshots(later pg_snapshot, earlier pg_snapshot) RETURNS int8multirange
+CREATE OR REPLACE FUNCTION slicerelay.subtract_snapshots(later pg_snapshot, earlier pg_snapshot) RETURNS int8multirange
 LANGUAGE plpgsql IMMUTABLE STRICT AS $$
 BEGIN
     RETURN int8multirange(int8range(pg_snapshot_xmax(earlier)::text::bigint, pg_snapshot_xmax(later)::text::bigint))
@@ -46,7 +46,7 @@ END $$;
 -- Scans only the runs of ended transactions, so the records of an open transaction are never visited. A long run is
 -- read in blocks of 1,024 ids, so that its heap pages stay cached between the scans of its 16 stripes.
 -- The planner inlines this function, so the result streams. OFFSET 0 forces the nested loop.
-CREATE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
+CREATE OR REPLACE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
 LANGUAGE sql STABLE AS $$
     SELECT record.*
     FROM unnest(slicerelay.subtract_snapshots(later, earlier)) ids, LATERAL (
@@ -58,14 +58,14 @@ LANGUAGE sql STABLE AS $$
     ) record
 $$;
 
-CREATE FUNCTION slicerelay.has_records(earlier pg_snapshot, later pg_snapshot) RETURNS boolean LANGUAGE plpgsql STABLE
+CREATE OR REPLACE FUNCTION slicerelay.has_records(earlier pg_snapshot, later pg_snapshot) RETURNS boolean LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
     RETURN EXISTS (SELECT FROM slicerelay.read_batch(earlier, later));
 END $$;
 
 -- Truncates a segment whose records all precede the oldest stored horizon. The lock never waits.
-CREATE FUNCTION slicerelay.truncate_segment(segment integer) RETURNS void LANGUAGE plpgsql
+CREATE OR REPLACE FUNCTION slicerelay.truncate_segment(segment integer) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off SET lock_timeout = '1ms' AS $$
 DECLARE
     segment_table regclass := 'slicerelay.journal_' || segment;
@@ -93,7 +93,7 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 
 -- Directs writers to an empty segment, once the active one has records and has been active for minimum_age.
-CREATE FUNCTION slicerelay.rotate_journal(minimum_age interval) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.rotate_journal(minimum_age interval) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     empty_segment integer := (
         SELECT min(segment) FROM generate_series(0, 3) segment WHERE pg_relation_size('slicerelay.journal_' || segment) = 0);
@@ -108,7 +108,7 @@ BEGIN
 END $$;
 
 -- Adds the sizes of single columns, because the size of a whole row would fetch its values from the TOAST table.
-CREATE FUNCTION slicerelay.count_row_bytes(relation regclass, OUT byte_count bigint) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.count_row_bytes(relation regclass, OUT byte_count bigint) LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE (
         SELECT format('SELECT coalesce(sum(24 + %s), 0) FROM %s',
@@ -118,7 +118,7 @@ BEGIN
 END $$;
 
 -- The latest horizon, unless the catalog has changed since.
-CREATE VIEW slicerelay.extensible_horizon AS
+CREATE OR REPLACE VIEW slicerelay.extensible_horizon AS
     SELECT * FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest
     WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types)
         FROM slicerelay.catalog_state WHERE first_horizon = latest.catalog_state);

@@ -1,6 +1,4 @@
-CREATE SCHEMA slicerelay;
-
-CREATE TABLE slicerelay.installation (
+CREATE TABLE IF NOT EXISTS slicerelay.installation (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     format_version integer NOT NULL,
     -- NULL until the first init has created all triggers.
@@ -11,10 +9,10 @@ CREATE TABLE slicerelay.installation (
     -- Until then, polling relays leave the next horizon number to a caller that needs it for a pinned snapshot.
     reserved_until timestamptz
 );
-INSERT INTO slicerelay.installation (format_version) VALUES (3);
+INSERT INTO slicerelay.installation (format_version) VALUES (0) ON CONFLICT DO NOTHING;
 
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
-CREATE TABLE slicerelay.epoch (
+CREATE TABLE IF NOT EXISTS slicerelay.epoch (
     id bigint PRIMARY KEY DEFAULT uuid_hash_extended(gen_random_uuid(), 0),
     first_horizon bigint NOT NULL UNIQUE,
     origin text NOT NULL,
@@ -22,7 +20,7 @@ CREATE TABLE slicerelay.epoch (
 );
 
 -- A state of the catalog in which the rules compile and every captured table has its trigger.
-CREATE TABLE slicerelay.catalog_state (
+CREATE TABLE IF NOT EXISTS slicerelay.catalog_state (
     first_horizon bigint PRIMARY KEY,
     relations oid[] NOT NULL,
     types oid[] NOT NULL,
@@ -30,7 +28,7 @@ CREATE TABLE slicerelay.catalog_state (
     state text NOT NULL
 );
 
-CREATE TABLE slicerelay.horizon (
+CREATE TABLE IF NOT EXISTS slicerelay.horizon (
     number bigint PRIMARY KEY,
     epoch bigint NOT NULL,
     catalog_state bigint NOT NULL,
@@ -39,24 +37,24 @@ CREATE TABLE slicerelay.horizon (
 );
 
 -- The journal keeps the records after the horizon of every unexpired lease.
-CREATE TABLE slicerelay.journal_lease (
+CREATE TABLE IF NOT EXISTS slicerelay.journal_lease (
     reader text PRIMARY KEY,
     horizon bigint NOT NULL,
     expires_at timestamptz NOT NULL
 );
 
 -- Apart from installation, which every poll reads: an open transaction keeps all later versions of this row.
-CREATE TABLE slicerelay.journal_state (
+CREATE TABLE IF NOT EXISTS slicerelay.journal_state (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     active_segment integer NOT NULL DEFAULT 0,
     rotated_at timestamptz NOT NULL DEFAULT now(),
     -- No stored horizon has a lower number.
     pruned_below bigint NOT NULL DEFAULT 0
 );
-INSERT INTO slicerelay.journal_state DEFAULT VALUES;
+INSERT INTO slicerelay.journal_state DEFAULT VALUES ON CONFLICT DO NOTHING;
 
 -- The lower bound skips the deleted horizons that an open transaction keeps in the index.
-CREATE VIEW slicerelay.oldest_horizon AS
+CREATE OR REPLACE VIEW slicerelay.oldest_horizon AS
     SELECT *, xmin AS inserted_by FROM slicerelay.horizon
     WHERE number >= (SELECT pruned_below FROM slicerelay.journal_state) ORDER BY number LIMIT 1;
 
@@ -68,6 +66,7 @@ CREATE VIEW slicerelay.oldest_horizon AS
 DO $$
 BEGIN
     FOR segment IN 0..3 LOOP
+        CONTINUE WHEN to_regclass('slicerelay.journal_' || segment) IS NOT NULL;
         EXECUTE format('
             CREATE TABLE %1$s (stripe bigint, xid xid8, relation oid, old_row text, new_row text,
                 part_stripe bigint, old_part bytea, new_part bytea)
@@ -80,11 +79,11 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE VIEW slicerelay.journal_tuple WITH (security_invoker) AS
+CREATE OR REPLACE VIEW slicerelay.journal_tuple WITH (security_invoker) AS
     TABLE slicerelay.journal_0 UNION ALL TABLE slicerelay.journal_1
     UNION ALL TABLE slicerelay.journal_2 UNION ALL TABLE slicerelay.journal_3;
 
-CREATE FUNCTION slicerelay.join_parts(target_stripe bigint, is_new boolean) RETURNS text LANGUAGE plpgsql STABLE COST 1 AS $$
+CREATE OR REPLACE FUNCTION slicerelay.join_parts(target_stripe bigint, is_new boolean) RETURNS text LANGUAGE plpgsql STABLE COST 1 AS $$
 BEGIN
     RETURN (
         SELECT convert_from(
@@ -92,7 +91,7 @@ BEGIN
         FROM slicerelay.journal_tuple WHERE stripe = target_stripe);
 END $$;
 
-CREATE VIEW slicerelay.journal WITH (security_invoker) AS
+CREATE OR REPLACE VIEW slicerelay.journal WITH (security_invoker) AS
 SELECT stripe, xid, relation,
     CASE WHEN part_stripe IS NULL THEN old_row ELSE slicerelay.join_parts(part_stripe, false) END AS old_row,
     CASE WHEN part_stripe IS NULL THEN new_row ELSE slicerelay.join_parts(part_stripe, true) END AS new_row

@@ -1,4 +1,4 @@
-CREATE FUNCTION slicerelay.lock_relation(relation regclass, lock_mode text, deadline timestamptz) RETURNS void
+CREATE OR REPLACE FUNCTION slicerelay.lock_relation(relation regclass, lock_mode text, deadline timestamptz) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM set_config('lock_timeout', greatest(1, ceil(extract(epoch FROM deadline - clock_timestamp()) * 1000))::text, true);
@@ -9,7 +9,7 @@ END $$;
 
 -- PostgreSQL cancels an autovacuum once a lock request has waited for it for deadlock_timeout. This request blocks no
 -- writer. The lock is released at once, because holding it would deadlock with a writer that upgrades its own lock.
-CREATE FUNCTION slicerelay.cancel_autovacuum(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.cancel_autovacuum(relation regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM slicerelay.lock_relation(relation, 'SHARE UPDATE EXCLUSIVE',
         clock_timestamp() + current_setting('deadlock_timeout')::interval + '500 ms');
@@ -20,7 +20,7 @@ END $$;
 
 -- Locks a table and its partitions, and delays writers for at most timeout_millis in total. A wait for the first lock
 -- cannot cause a deadlock. A later wait can, so it ends before any session's deadlock check, which would fail that session.
-CREATE FUNCTION slicerelay.lock_table(root regclass, lock_mode text, timeout_millis integer) RETURNS void
+CREATE OR REPLACE FUNCTION slicerelay.lock_table(root regclass, lock_mode text, timeout_millis integer) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     deadlock_timeout interval := current_setting('deadlock_timeout');
@@ -33,7 +33,7 @@ BEGIN
 END $$;
 
 -- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
-CREATE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     trigger_name text;
 BEGIN
@@ -52,7 +52,7 @@ BEGIN
     EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name);
 END $$;
 
-CREATE FUNCTION slicerelay.drop_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.drop_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     trigger_name text;
 BEGIN

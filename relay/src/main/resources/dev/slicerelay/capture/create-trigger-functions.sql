@@ -1,4 +1,4 @@
-CREATE FUNCTION slicerelay.format_row(image record) RETURNS text LANGUAGE plpgsql STRICT
+CREATE OR REPLACE FUNCTION slicerelay.format_row(image record) RETURNS text LANGUAGE plpgsql STRICT
 SET DateStyle = ISO SET extra_float_digits = 3 AS $$
 BEGIN
     RETURN pg_catalog.textin(pg_catalog.record_out(image));
@@ -6,7 +6,7 @@ END $$;
 
 -- Appends a record that may exceed a page. Images that could exceed the 1 GB limit of a tuple are omitted.
 -- Row-level security does not apply to TOAST tables, so the images of a table that has it are stored in parts instead.
-CREATE FUNCTION slicerelay.append_large_record(segment integer, relation oid, old_image text, new_image text) RETURNS void
+CREATE OR REPLACE FUNCTION slicerelay.append_large_record(segment integer, relation oid, old_image text, new_image text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     prefix text := 'INSERT INTO slicerelay.journal_' || segment;
@@ -28,7 +28,7 @@ END $$;
 
 -- The segment's name is part of the function bodies, so a writer performs no look-up. Replacing a function takes no
 -- lock that a writer needs. The bodies name no column and qualify every name, and record_out bypasses user-defined casts.
-CREATE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     template text := 'CREATE OR REPLACE FUNCTION slicerelay.%I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L';
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
@@ -88,12 +88,12 @@ BEGIN
             IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
         END;$sql$));
 END $$;
-SELECT slicerelay.define_trigger_functions(0);
+SELECT slicerelay.define_trigger_functions(active_segment) FROM slicerelay.journal_state;
 
 -- Creating a partition clones the trigger, which needs this privilege. Without USAGE on the schema it allows nothing else.
 GRANT EXECUTE ON FUNCTION slicerelay.capture_1, slicerelay.capture_2, slicerelay.capture_3 TO PUBLIC;
 
-CREATE VIEW slicerelay.capture_trigger AS
+CREATE OR REPLACE VIEW slicerelay.capture_trigger AS
     SELECT t.tgrelid AS relation, t.tgname AS name, right(p.proname, 1)::integer AS level, t.tgenabled = 'A' AS enabled,
         t.tgparentid <> 0 AS cloned, t.oid || '/' || t.xmin AS version
     FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
@@ -101,7 +101,7 @@ CREATE VIEW slicerelay.capture_trigger AS
         AND p.pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'slicerelay');
 
 -- A table and its partitions. Unlike pg_partition_tree, this reads the caller's snapshot and takes no lock.
-CREATE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2 AS $$
+CREATE OR REPLACE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 2 AS $$
     WITH RECURSIVE tree(id) AS (
         SELECT root
         UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id AND NOT inhdetachpending
@@ -111,7 +111,7 @@ CREATE FUNCTION slicerelay.list_relations(root oid) RETURNS SETOF oid LANGUAGE s
 $$;
 
 -- The types of a table's columns and, transitively, the types that those consist of.
-CREATE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 5 AS $$
+CREATE OR REPLACE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LANGUAGE sql STABLE ROWS 5 AS $$
     WITH RECURSIVE used(id) AS (
         SELECT atttypid FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
         UNION
@@ -126,7 +126,7 @@ CREATE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LANGUAGE sql S
 $$;
 
 -- The cheapest trigger function that is exact for a table. Relays normalize the zone of a plain timestamptz column.
-CREATE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE sql STABLE AS $$
     SELECT coalesce(max(CASE
         WHEN a.attgenerated = 'v' THEN 3
         WHEN t.typtype = 'e' OR t.oid = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, uuid,
@@ -136,7 +136,7 @@ CREATE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE 
     WHERE a.attrelid = root AND a.attnum > 0
 $$;
 
-CREATE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT bool_and(EXISTS (
         SELECT FROM slicerelay.capture_trigger
         WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay'))

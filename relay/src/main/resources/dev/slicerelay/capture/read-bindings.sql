@@ -1,0 +1,1 @@
+SELECT bindings FROM slicerelay.installation WHERE rules IS NOT NULL
