@@ -58,6 +58,7 @@ public final class BoundTable {
     private final List<Lookup.Match> columnMatches;
     private final List<Column> keyColumns;
     private final List<Integer> writableColumns;
+    private final List<LocalColumn> addedColumns;
     private final boolean exactTypes;
     private final Lookup rowLookup;
     private final Lookup sizeLookup;
@@ -88,6 +89,8 @@ public final class BoundTable {
         writableColumns = indexes.stream()
                 .filter(column -> !localColumns.get(column).generated())
                 .toList();
+        addedColumns =
+                local.listLocalColumns(table).stream().map(local::getColumn).toList();
         exactTypes = writableColumns.size() == columns.size()
                 && indexes.stream()
                         .allMatch(column -> codec.isExactType(
@@ -176,9 +179,14 @@ public final class BoundTable {
     }
 
     /** Returns the index of each named column, or -1 for a local column. */
-    List<Integer> findColumns(List<String> names) {
+    public List<Integer> findColumns(List<String> names) {
         List<String> replicated = table.columns().stream().map(Column::name).toList();
         return names.stream().map(name -> local.findIndex(replicated, name)).toList();
+    }
+
+    /** Returns the columns that only the office has, except generated ones. */
+    public List<LocalColumn> getLocalColumns() {
+        return addedColumns;
     }
 
     /** Returns the columns that the office database does not generate itself. */

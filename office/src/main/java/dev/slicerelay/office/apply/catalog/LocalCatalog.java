@@ -115,7 +115,8 @@ public final class LocalCatalog {
                             result.getString(4),
                             result.getString(5),
                             result.getBoolean(6),
-                            result.getBoolean(7)));
+                            result.getBoolean(7),
+                            result.getString(8)));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table as the office database defines it, whether replicated or not.
@@ -30,8 +31,19 @@ public record LocalTable(
         List<LocalIndex> indexes,
         Comparator<String> nameOrder) {
 
-    /** {@code castType} is {@code type} without the length or precision, to which a cast would silently truncate. */
-    public record LocalColumn(String name, String type, String castType, boolean notNull, boolean generated) {}
+    /**
+     * A column as the office database defines it.
+     *
+     * @param castType {@code type} without the length or precision, to which a cast would silently truncate
+     * @param constantDefault the SQL expression of the value that an insert gives it, or null if that value may vary
+     */
+    public record LocalColumn(
+            String name,
+            String type,
+            String castType,
+            boolean notNull,
+            boolean generated,
+            @Nullable String constantDefault) {}
 
     /** An expression appears in {@code columns} as an empty name. */
     public record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {

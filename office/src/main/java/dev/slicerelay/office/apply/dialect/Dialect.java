@@ -35,6 +35,8 @@ public interface Dialect extends AutoCloseable {
 
     SchemaStatements getSchemaStatements();
 
+    LocalValueSyntax getLocalValueSyntax();
+
     TableName getTableName(Table table);
 
     boolean hasStateTable() throws SQLException;

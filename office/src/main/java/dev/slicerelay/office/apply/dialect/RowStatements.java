@@ -46,6 +46,12 @@ public interface RowStatements {
             ObjIntConsumer<String> consumer)
             throws SQLException {}
 
+    /**
+     * Executes a write that is joined with {@code rows} on {@code matches}. {@code prefix} ends where an item of the FROM clause
+     * is expected, and {@code suffix} follows the WHERE condition.
+     */
+    int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows) throws SQLException;
+
     void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException;
 
     /** Streams the images of a query for all columns of {@code table}, with one row in memory. A failure may close the connection. */

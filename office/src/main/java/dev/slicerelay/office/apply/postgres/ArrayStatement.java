@@ -44,11 +44,16 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
     }
 
     private static ArrayStatement createDelete(BoundTable table) {
-        List<Lookup.Match> values = table.getRowLookup().matches();
-        return new ArrayStatement(
+        return createJoin(
                 "DELETE FROM " + table.getSqlName() + " USING ",
-                values,
-                " WHERE " + formatEqualities(values, 0, values.size(), " AND "));
+                table.getRowLookup().matches(),
+                "");
+    }
+
+    /** {@code suffix} follows the condition that each of {@code values} equals its input column. */
+    static ArrayStatement createJoin(String prefix, List<Lookup.Match> values, String suffix) {
+        return new ArrayStatement(
+                prefix, values, " WHERE " + formatEqualities(values, 0, values.size(), " AND ") + suffix);
     }
 
     static ArrayStatement createQuery(Lookup lookup) {

@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LoadPermit;
+import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -61,6 +62,11 @@ final class PostgresDialect implements Dialect {
     @Override
     public SchemaStatements getSchemaStatements() {
         return new PostgresSchemaStatements(this);
+    }
+
+    @Override
+    public LocalValueSyntax getLocalValueSyntax() {
+        return new PostgresLocalValueSyntax();
     }
 
     @Override

@@ -129,6 +129,12 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows)
+            throws SQLException {
+        return executeUpdate(ArrayStatement.createJoin(prefix, matches, suffix), rows);
+    }
+
+    @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
         if (rows.size() == 0) {
             return;

@@ -159,6 +159,7 @@ public final class BulkLoad {
         }
         staging = runOperation == Operation.INSERT
                 && tableRowCount > TABLE_ROWS_PER_STAGED_ROW * (deliveryRowCount - firstRow)
+                && !new LocalValues(dialect).hasEntries(table)
                 && dialect.beginStaging(table);
         if (!staging && lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
             unindexedTables.put(runTable, table.getLocal());

@@ -24,15 +24,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and writes the rows of one transaction, and marks those that the database refuses. */
 public final class ChangeWriter {
 
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
     private static final int MAX_STORED_BYTES = 256 * 1024;
     private static final int MAX_PROBED_ROW_COUNT = 256;
 
     private final Dialect dialect;
     private final RowStatements statements;
+    private final LocalValues localValues;
     private final SqlAction checkAfterWrite;
     private long rowCountDelta;
 
@@ -49,6 +53,7 @@ public final class ChangeWriter {
         this.dialect = dialect;
         this.checkAfterWrite = checkAfterWrite;
         statements = dialect.getRowStatements();
+        localValues = new LocalValues(dialect);
     }
 
     /** Returns the number of rows inserted minus the number deleted. */
@@ -74,8 +79,8 @@ public final class ChangeWriter {
     boolean writeChunk(BoundTable table, Message.Chunk chunk, RowBatch rows, boolean hasSecondaryIndexes)
             throws SQLException {
         int count = switch (chunk.operation()) {
-            case INSERT -> statements.loadRows(table, rows, hasSecondaryIndexes);
-            case DELETE -> statements.deleteRows(table, rows);
+            case INSERT -> loadRows(table, rows, hasSecondaryIndexes);
+            case DELETE -> deleteRows(table, rows);
             case UPDATE -> {
                 BitSet changed = chunk.changedColumns();
                 List<Integer> columns = new ArrayList<>(table.getWritableColumns());
@@ -189,9 +194,8 @@ public final class ChangeWriter {
                 dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
     }
 
-    private void isolateRefusals(
-            List<Change> changes, SqlConsumer<List<Change>> action, BiConsumer<Change, SQLException> onRefusal)
-            throws SQLException {
+    private <T> void isolateRefusals(
+            List<T> changes, SqlConsumer<List<T>> action, BiConsumer<T, SQLException> onRefusal) throws SQLException {
         SQLException error = changes.isEmpty() ? null : tryAction(() -> action.accept(changes));
         if (error == null) {
             return;
@@ -234,18 +238,70 @@ public final class ChangeWriter {
     }
 
     private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
-        for (Write write : groupWrites(table, changes)) {
+        List<Write> writes = groupWrites(table, changes);
+        for (Write write : writes) {
             RowBatch rows = write.createBatch(table);
             int count = switch (write.operation()) {
                 case INSERT -> statements.insertRows(table, rows);
                 case UPDATE -> statements.updateRows(table, write.columns(), rows);
-                case DELETE -> statements.deleteRows(table, rows);
+                case DELETE -> deleteRows(table, rows);
             };
             if (count < rows.size()) {
-                throw new RejectedWriteException("a local trigger or rule ignored the change");
+                throw RejectedWriteException.forIgnoredChange();
             }
             countRows(write.operation(), rows.size());
         }
+        checkWrites(table, changes);
+        for (Write write : writes) {
+            if (write.operation() == Operation.INSERT) {
+                restoreLocalValues(
+                        table,
+                        write.createBatch(table),
+                        entries -> checkWrites(
+                                table,
+                                entries.stream()
+                                        .map(entry -> write.changes().get(entry.rowIndex()))
+                                        .toList()));
+            }
+        }
+    }
+
+    private int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
+        localValues.saveRows(table, keys);
+        return statements.deleteRows(table, keys);
+    }
+
+    private int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        int rowCount = statements.loadRows(table, rows, hasSecondaryIndexes);
+        if (rowCount == rows.size()) {
+            restoreLocalValues(table, rows, _ -> {});
+        } else if (rowCount > 0 && !localValues.findEntries(table, rows).isEmpty()) {
+            throw new RejectedWriteException("it is unknown which of the rows with saved local values were inserted");
+        }
+        return rowCount;
+    }
+
+    /** Gives inserted {@code rows} their saved local values. A value that the database or {@code check} refuses stays saved. */
+    private void restoreLocalValues(BoundTable table, RowBatch rows, SqlConsumer<List<LocalValues.Entry>> check)
+            throws SQLException {
+        for (Map.Entry<LocalValues.SavedColumn, List<LocalValues.Entry>> found :
+                localValues.findEntries(table, rows).entrySet()) {
+            isolateRefusals(
+                    found.getValue(),
+                    entries -> {
+                        localValues.restoreEntries(table, found.getKey(), entries, rows);
+                        check.accept(entries);
+                    },
+                    (entry, error) -> LOG.warn(
+                            "The value of column {} for key {} of table {} stays in _slicerelay_local_value: {}",
+                            found.getKey().column().name(),
+                            entry.rowKey(),
+                            table.getLocal().name(),
+                            dialect.describeError(error)));
+        }
+    }
+
+    private void checkWrites(BoundTable table, List<Change> changes) throws SQLException {
         if (table.mayAlterValues()) {
             requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
         }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** The office's own tables: its identity, position, schema and exceptions. The caller provides the transaction. */
 public final class StateTables {
     private static final Logger LOG = LoggerFactory.getLogger(StateTables.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String PUT_EXCEPTION = SqlText.loadResource("put-exception");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, %s, NULL, state, reason, blocker, definite, length(image) FROM _slicerelay_exception";
@@ -48,10 +48,11 @@ public final class StateTables {
         escapesText = !dialect.hasUnicodeEncoding();
     }
 
-    /** Creates the tables, or checks that they belong to this office. */
+    /** Creates the tables, or checks that they belong to this office and upgrades them. */
     public void claimDatabase(String officeId, String sourceId) throws SQLException {
         if (!dialect.hasStateTable()) {
             session.executeScript("state-tables");
+            createLocalValueTable();
             session.executeUpdate(
                     "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
                     FORMAT_VERSION,
@@ -59,7 +60,7 @@ public final class StateTables {
                     sourceId);
         }
         long version = session.queryLong("SELECT max(format_version) FROM _slicerelay_state");
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new ConfigurationException("the office database has format version " + version
                     + ", but this program supports version " + FORMAT_VERSION + "; upgrade slicerelay");
         }
@@ -70,11 +71,24 @@ public final class StateTables {
                     "the database belongs to office " + owner + ", but the token is for office " + officeId
                             + "; use that office's own database, or an empty one");
         }
+        if (version == 1) {
+            upgradeFromVersion1();
+        }
         String reset =
                 "UPDATE _slicerelay_state SET source_id = ?, epoch = 0, horizon = 0, created_micros = 0 WHERE source_id <> ?";
         if (session.executeUpdate(reset, sourceId, sourceId) > 0) {
             LOG.info("The token is from another installation at the source, so the office's rows will be reconciled");
         }
+    }
+
+    private void upgradeFromVersion1() throws SQLException {
+        createLocalValueTable();
+        session.executeUpdate("UPDATE _slicerelay_state SET format_version = ?", FORMAT_VERSION);
+    }
+
+    private void createLocalValueTable() throws SQLException {
+        session.executeSql(SqlText.loadResource("local-value-table")
+                .replace("%s", dialect.getLocalValueSyntax().getSavedType()));
     }
 
     public StoredState readState() throws SQLException {

@@ -8,6 +8,10 @@ public final class RejectedWriteException extends SQLException {
         super(message);
     }
 
+    public static RejectedWriteException forIgnoredChange() {
+        return new RejectedWriteException("a local trigger or rule ignored the change");
+    }
+
     public static RejectedWriteException forOrphan(TableName childTable) {
         return new RejectedWriteException("FOREIGN KEY constraint failed in table " + childTable);
     }

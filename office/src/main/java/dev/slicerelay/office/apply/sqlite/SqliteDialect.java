@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LoadPermit;
+import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -86,6 +87,11 @@ final class SqliteDialect implements Dialect {
     @Override
     public SchemaStatements getSchemaStatements() {
         return new SqliteSchemaStatements(this);
+    }
+
+    @Override
+    public LocalValueSyntax getLocalValueSyntax() {
+        return new SqliteLocalValueSyntax();
     }
 
     @Override

@@ -138,16 +138,34 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows)
+            throws SQLException {
+        PreparedStatement statement = session.prepareStatement(
+                prefix + "(SELECT NULL AS _slicerelay_input)" + formatCondition(matches) + suffix);
+        int rowCount = 0;
+        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+            bindMatches(statement, matches, rows.getRow(rowIndex));
+            rowCount += statement.executeUpdate();
+        }
+        return rowCount;
+    }
+
+    private static String formatCondition(List<Lookup.Match> matches) {
+        return " WHERE " + SqlText.joinEach(matches, " AND ", match -> match.expression() + " IS ?");
+    }
+
+    private void bindMatches(PreparedStatement statement, List<Lookup.Match> matches, Row row) throws SQLException {
+        for (int index = 0; index < matches.size(); index++) {
+            statement.setObject(index + 1, codec.encodeMatch(matches.get(index), row));
+        }
+    }
+
+    @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
         PreparedStatement statement = session.prepareStatement("SELECT " + lookup.outputs() + " FROM " + lookup.from()
-                + " WHERE " + SqlText.joinEach(lookup.matches(), " AND ", match -> match.expression() + " IS ?")
-                + " LIMIT 1");
+                + formatCondition(lookup.matches()) + " LIMIT 1");
         for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-            Row row = rows.getRow(rowIndex);
-            int parameter = 0;
-            for (Lookup.Match match : lookup.matches()) {
-                statement.setObject(++parameter, codec.encodeMatch(match, row));
-            }
+            bindMatches(statement, lookup.matches(), rows.getRow(rowIndex));
             try (ResultSet result = statement.executeQuery()) {
                 if (result.next()) {
                     consumer.accept(rowIndex, result);

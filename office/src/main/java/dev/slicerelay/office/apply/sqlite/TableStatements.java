@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,12 +66,11 @@ final class TableStatements {
         table = bound.getTable();
         this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
-        conflictPolicy = alwaysAborting
-                        || CONFLICT_CLAUSE
-                                .matcher(bound.getLocal().definition())
-                                .find()
-                ? " OR ABORT"
-                : "";
+        conflictPolicy = alwaysAborting || hasConflictClause(bound.getLocal()) ? " OR ABORT" : "";
+    }
+
+    static boolean hasConflictClause(LocalTable table) {
+        return CONFLICT_CLAUSE.matcher(table.definition()).find();
     }
 
     Template getInsert(boolean ignoresConflicts) {

@@ -187,11 +187,11 @@ class DeliveryTest extends OfficeTestBase {
 
     @Test
     void refusesNewerFormat() throws SQLException {
-        office.executeSql("UPDATE _slicerelay_state SET format_version = 2");
+        office.executeSql("UPDATE _slicerelay_state SET format_version = 3");
 
         assertThatThrownBy(office::restartOffice)
                 .isInstanceOf(ConfigurationException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test

@@ -1,8 +1,9 @@
 -- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, a rule,
--- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten, as for a narrower column type; and
+-- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten or one of its columns changes; and
 -- whether any constraint is deferred only on request.
 SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
-        + (SELECT coalesce(sum(pg_relation_filenode(tgrelid)::bigint
+        + (SELECT coalesce(sum(coalesce(pg_relation_filenode(tgrelid)::bigint, 0)
+                + (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = own.tgrelid AND attnum > 0)
                 + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal)), 0)
             FROM pg_trigger own WHERE tgname = '_slicerelay_notify')
         + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1')

@@ -1,7 +1,12 @@
 SELECT n.nspname, t.relname, a.attname, format_type(a.atttypid, a.atttypmod), format_type(a.atttypid, -1),
-       a.attnotnull, a.attgenerated <> ''
+       a.attnotnull, a.attgenerated <> '',
+       -- A default is constant if it calls no function other than a cast.
+       CASE WHEN a.attidentity = '' AND coalesce(d.adbin::text, y.typdefaultbin::text, '') !~ ':funcformat [03]|SQLVALUEFUNCTION|COERCEVIAIO'
+           THEN coalesce(pg_get_expr(d.adbin, t.oid), pg_get_expr(y.typdefaultbin, 0), 'NULL') END
 FROM pg_class t
 JOIN pg_namespace n ON n.oid = t.relnamespace
 JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped
+JOIN pg_type y ON y.oid = a.atttypid
+LEFT JOIN pg_attrdef d ON d.adrelid = t.oid AND d.adnum = a.attnum
 WHERE t.relkind IN ('r', 'p') AND n.nspname NOT IN ('pg_catalog', 'information_schema')
 ORDER BY a.attnum

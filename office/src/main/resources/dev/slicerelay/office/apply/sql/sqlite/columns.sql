@@ -1,3 +1,8 @@
-SELECT '', t.name, c.name, c.type, c.type, c."notnull", c.hidden > 0
+SELECT '', t.name, c.name, c.type, c.type, c."notnull", c.hidden > 0,
+       CASE WHEN c.dflt_value IS NULL THEN 'NULL'
+            WHEN c.dflt_value NOT GLOB '*[^0-9.+*/() -]*' OR upper(c.dflt_value) IN ('NULL', 'TRUE', 'FALSE')
+                OR c.dflt_value = quote(replace(substr(c.dflt_value, 2, length(c.dflt_value) - 2), '''''', ''''))
+                OR upper(c.dflt_value) = quote(unhex(c.dflt_value, 'xX'''))
+            THEN c.dflt_value END
 FROM sqlite_schema t, pragma_table_xinfo(t.name) c
 WHERE t.type = 'table' AND t.rootpage > 0

@@ -1,0 +1,244 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.catalog.Lookup;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * The table {@code _slicerelay_local_value}, which holds the values that removed rows had in local columns until their keys
+ * return. Values move inside the database and in the caller's transaction, so a rollback restores both tables.
+ *
+ * <p>An entry names its key columns. After the table's key has moved to other columns, it is therefore still matched by the
+ * former ones, and never by an equal value of the new key.
+ */
+public final class LocalValues {
+    private static final String ON_CONFLICT =
+            " ON CONFLICT (table_name, key_columns, row_key, column_name) DO UPDATE SET value = excluded.value";
+    private static final String LIST_GROUPS = SqlText.loadResource("local-value-groups");
+    private static final String IN_GROUP = " WHERE table_name = ? AND key_columns = ?";
+    private static final Pattern QUOTED_NAME = Pattern.compile("\"((?:[^\"]|\"\")*+)\"");
+
+    private final Dialect dialect;
+    private final SqlSession session;
+    private final RowStatements statements;
+    private final LocalValueSyntax syntax;
+
+    /** A table before and after a migration. {@code columnNames} maps previous column names to new ones. */
+    public record Rename(Table previous, Table table, Map<String, String> columnNames) {}
+
+    /** The entries with equal {@code table_name} and {@code key_columns}. */
+    private record Group(String tableName, String keyColumns) {
+        List<String> parseKeyNames() {
+            return QUOTED_NAME
+                    .matcher(keyColumns)
+                    .results()
+                    .map(match -> match.group(1).replace("\"\"", "\""))
+                    .toList();
+        }
+    }
+
+    /** A local column, and the columns by which its entries identify a row. */
+    record SavedColumn(List<Column> key, LocalColumn column) {}
+
+    /** An entry that belongs to the row at {@code rowIndex} of a batch. */
+    record Entry(int rowIndex, String rowKey) {}
+
+    public LocalValues(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+        statements = dialect.getRowStatements();
+        syntax = dialect.getLocalValueSyntax();
+    }
+
+    /**
+     * Saves the local values of the rows that satisfy {@code condition}, in which the table has the alias {@code p}. The caller
+     * must have locked the table, and {@code local} must have the columns of {@code table}.
+     */
+    public void saveWhere(Table table, LocalTable local, String condition) throws SQLException {
+        for (String name : local.listLocalColumns(table)) {
+            LocalColumn column = local.getColumn(name);
+            session.executeSql(
+                    formatSavePrefix(table, local, column) + " WHERE (" + condition + ")" + formatSaveSuffix(column));
+        }
+    }
+
+    /** Saves the local values of the rows with {@code keys}, which are about to be deleted. */
+    void saveRows(BoundTable table, RowBatch keys) throws SQLException {
+        if (!table.getLocalColumns().isEmpty() && dialect.hasConcurrentWriters()) {
+            // The lookup locks the rows, so that no value is committed between the save and the delete.
+            statements.findMatches(table.getSizeLookup(), keys, (_, _) -> {});
+        }
+        for (LocalColumn column : table.getLocalColumns()) {
+            statements.executeForMatches(
+                    formatSavePrefix(table.getTable(), table.getLocal(), column) + ", ",
+                    table.getRowLookup().matches(),
+                    formatSaveSuffix(column),
+                    keys);
+        }
+    }
+
+    boolean hasEntries(BoundTable table) throws SQLException {
+        return !table.getLocalColumns().isEmpty()
+                && !listGroups(table.getTable()).isEmpty();
+    }
+
+    /** Returns the entries of those of {@code rows} that the table has. */
+    Map<SavedColumn, List<Entry>> findEntries(BoundTable table, RowBatch rows) throws SQLException {
+        if (table.getLocalColumns().isEmpty()) {
+            return Map.of();
+        }
+        Map<SavedColumn, List<Entry>> entries = new LinkedHashMap<>();
+        for (Group group : listGroups(table.getTable())) {
+            List<Integer> keyIndexes = table.findColumns(group.parseKeyNames());
+            if (keyIndexes.contains(-1)) {
+                continue;
+            }
+            for (LocalColumn column : table.getLocalColumns()) {
+                SavedColumn saved = new SavedColumn(table.getTable().getColumns(keyIndexes), column);
+                Lookup lookup = new Lookup(
+                        formatEntryQuery("v.row_key", table, saved),
+                        table.getSqlName() + " AS p",
+                        matchKey(table),
+                        false);
+                statements.findMatches(lookup, rows, (index, result) -> {
+                    String rowKey = result.getString(1);
+                    if (rowKey != null) {
+                        entries.computeIfAbsent(saved, _ -> new ArrayList<>()).add(new Entry(index, rowKey));
+                    }
+                });
+            }
+        }
+        return entries;
+    }
+
+    /** Moves the values of {@code entries}, which {@link #findEntries} has returned for {@code rows}, into the table. */
+    void restoreEntries(BoundTable table, SavedColumn saved, List<Entry> entries, RowBatch rows) throws SQLException {
+        LocalColumn column = saved.column();
+        int rowCount = statements.executeForMatches(
+                syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET " + SqlText.quoteName(column.name()) + " = "
+                        + syntax.formatRestoredValue(formatEntryQuery("v.value", table, saved), column) + " FROM ",
+                matchKey(table),
+                "",
+                new RowBatch(
+                        entries.size(), index -> rows.getRow(entries.get(index).rowIndex())));
+        if (rowCount < entries.size()) {
+            throw RejectedWriteException.forIgnoredChange();
+        }
+        String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
+        String keyColumns = formatKeyColumns(saved.key());
+        for (Entry entry : entries) {
+            session.bindParameters(sql, table.getTable().getDisplayName(), keyColumns, entry.rowKey(), column.name())
+                    .addBatch();
+        }
+        session.prepareStatement(sql).executeBatch();
+    }
+
+    /** Makes the entries follow renamed tables and key columns, which may have swapped their names. */
+    public void renameEntries(List<Rename> renames) throws SQLException {
+        Map<Group, Group> targets = new LinkedHashMap<>();
+        for (Rename rename : renames) {
+            for (Group group : listGroups(rename.previous())) {
+                List<String> keyNames = group.parseKeyNames().stream()
+                        .map(name -> rename.columnNames().getOrDefault(name, name))
+                        .toList();
+                Group target = new Group(rename.table().getDisplayName(), SqlText.quoteNames(keyNames));
+                if (!target.equals(group)) {
+                    Group temporary = new Group(SqlText.OWN_PREFIX + targets.size(), "");
+                    moveGroup(group, temporary);
+                    targets.put(temporary, target);
+                }
+            }
+        }
+        for (Map.Entry<Group, Group> move : targets.entrySet()) {
+            moveGroup(move.getKey(), move.getValue());
+        }
+    }
+
+    /** Entries that {@code target} already has belong to a former table of that name, and get a suffix. */
+    private void moveGroup(Group source, Group target) throws SQLException {
+        if (session.hasRows(
+                "SELECT 1 FROM _slicerelay_local_value" + IN_GROUP, target.tableName(), target.keyColumns())) {
+            moveGroup(target, new Group(target.tableName() + "~", target.keyColumns()));
+        }
+        session.executeUpdate(
+                "UPDATE _slicerelay_local_value SET table_name = ?, key_columns = ?" + IN_GROUP,
+                target.tableName(),
+                target.keyColumns(),
+                source.tableName(),
+                source.keyColumns());
+    }
+
+    /** Probes the index once for each group, where DISTINCT would read every entry. */
+    private List<Group> listGroups(Table table) throws SQLException {
+        String name = table.getDisplayName();
+        return session.queryList(LIST_GROUPS, result -> new Group(name, result.getString(1)), name, name);
+    }
+
+    private String formatSavePrefix(Table table, LocalTable local, LocalColumn column) {
+        List<Column> key = table.getColumns(table.keyColumns());
+        return "INSERT INTO _slicerelay_local_value SELECT "
+                + formatEntryKey(table, local, new SavedColumn(key, column))
+                + ", " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " FROM "
+                + local.name().toSql()
+                + " AS p";
+    }
+
+    private String formatSaveSuffix(LocalColumn column) {
+        String constant = column.constantDefault();
+        if (constant == null) {
+            return ON_CONFLICT;
+        }
+        // A cast of NULL to a NOT NULL domain would fail.
+        return " AND " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " IS DISTINCT FROM "
+                + (constant.equals("NULL") ? constant : syntax.formatSavedValue(constant, column)) + ON_CONFLICT;
+    }
+
+    /** Returns a scalar subquery for {@code output} of the entry {@code v} of the row {@code p}. */
+    private String formatEntryQuery(String output, BoundTable table, SavedColumn saved) {
+        return "(SELECT " + output
+                + " FROM _slicerelay_local_value v WHERE (v.table_name, v.key_columns, v.row_key, v.column_name) = ("
+                + formatEntryKey(table.getTable(), table.getLocal(), saved) + "))";
+    }
+
+    /** Returns the four expressions of the primary key of the entry of the row {@code p}. */
+    private String formatEntryKey(Table table, LocalTable local, SavedColumn saved) {
+        return String.join(
+                ", ",
+                syntax.quoteLiteral(table.getDisplayName()),
+                syntax.quoteLiteral(formatKeyColumns(saved.key())),
+                syntax.formatJsonArray(SqlText.joinEach(
+                        saved.key(),
+                        ", ",
+                        key -> syntax.formatKeyText(
+                                qualifyColumn(key.name()), key.kind(), local.getColumn(key.name())))),
+                syntax.quoteLiteral(saved.column().name()));
+    }
+
+    private static String formatKeyColumns(List<Column> key) {
+        return SqlText.quoteNames(key.stream().map(Column::name).toList());
+    }
+
+    private static String qualifyColumn(String name) {
+        return "p." + SqlText.quoteName(name);
+    }
+
+    private static List<Lookup.Match> matchKey(BoundTable table) {
+        return table.matchColumns(table.getTable().keyColumns());
+    }
+}

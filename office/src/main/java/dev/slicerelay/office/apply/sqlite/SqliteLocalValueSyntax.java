@@ -1,0 +1,51 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
+
+/** Saves each value with its own storage class, in a column without affinity. */
+final class SqliteLocalValueSyntax implements LocalValueSyntax {
+    @Override
+    public String getSavedType() {
+        return "BLOB";
+    }
+
+    @Override
+    public String quoteLiteral(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    @Override
+    public String formatKeyText(String expression, ValueKind kind, LocalColumn column) {
+        String text = "iif(typeof(" + expression + ") = 'blob', '\\x' || lower(hex(" + expression + ")), CAST("
+                + expression + " AS TEXT))";
+        return switch (kind) {
+            case PADDED_TEXT -> "rtrim(" + text + ")";
+            case TIMESTAMP, TIMESTAMPTZ -> "replace(rtrim(" + text + ", 'Z'), 'T00:00:00.000000', '')";
+            default -> text;
+        };
+    }
+
+    @Override
+    public String formatJsonArray(String expressions) {
+        return "json_array(" + expressions + ")";
+    }
+
+    @Override
+    public String formatSavedValue(String expression, LocalColumn column) {
+        return "(" + expression + ") COLLATE BINARY";
+    }
+
+    @Override
+    public String formatRestoredValue(String expression, LocalColumn column) {
+        return expression;
+    }
+
+    @Override
+    public String formatUpdatePrefix(LocalTable table) {
+        return "UPDATE " + (TableStatements.hasConflictClause(table) ? "OR ABORT " : "")
+                + table.name().toSql();
+    }
+}
