@@ -97,8 +97,19 @@ public sealed interface Message {
     record Chunk(int table, Operation operation, @Nullable BitSet changedColumns, int rowCount, byte[] payload)
             implements Message {}
 
-    /** Completes a delivery. {@code to} equals the delivery's start position in a repair of an idle office. */
-    record Commit(Position to) implements Message {}
+    /**
+     * Completes a delivery.
+     *
+     * @param to equals the delivery's start position in a repair of an idle office, and is {@link Position#NONE} if the
+     *     delivery empties an office whose token is suspended
+     * @param officeAbsent whether the offices table has no row for the token's office, which must then erase the removed
+     *     values from its files before it acknowledges
+     */
+    record Commit(Position to, boolean officeAbsent) implements Message {
+        public Commit(Position to) {
+            this(to, false);
+        }
+    }
 
     /** Confirms that a delivery is durable. An office that fails to apply one closes the connection instead. */
     record Ack(OfficeReport report) implements Message {}

@@ -69,7 +69,7 @@ public final class MessageCodec {
                 writeChunkHeader(output, m);
                 output.writeRaw(m.payload(), 0, m.payload().length);
             }
-            case Commit m -> writeFields(output, 10, m.to());
+            case Commit m -> writeFields(output, 10, m.to(), m.officeAbsent());
             case Ack m -> writeFields(output, 11, m.report());
             case Status m -> writeFields(output, 12, m.report());
             case ExceptionPage m -> writeFields(output, 13, m.first(), m.last(), m.entries());
@@ -145,7 +145,7 @@ public final class MessageCodec {
                         input.readBoolean() ? BitSet.valueOf(input.readBytes()) : null,
                         input.readInt(ChunkCodec.MAX_ROW_COUNT),
                         input.readBytes());
-            case 10 -> new Commit(readPosition(input));
+            case 10 -> new Commit(readPosition(input), input.readBoolean());
             case 11 -> new Ack(readReport(input));
             case 12 -> new Status(readReport(input));
             case 13 ->

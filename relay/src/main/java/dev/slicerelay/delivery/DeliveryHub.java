@@ -2,13 +2,16 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 
 /** The sessions of one relay, and this package's entry point for capture, transport and operators. Thread-safe. */
 public final class DeliveryHub implements SessionAcceptor {
@@ -21,6 +24,11 @@ public final class DeliveryHub implements SessionAcceptor {
     private final HorizonWaiters horizonWaiters = new HorizonWaiters();
     /** The latest session of each office. A closed one stays while it holds resumable work. */
     private final Map<String, Session> sessions = new ConcurrentSkipListMap<>();
+
+    /** As {@link #sessions}, for suspended tokens. These sessions neither replace the office's own nor are reported. */
+    private final Map<String, Session> suspendedSessions = new ConcurrentSkipListMap<>();
+
+    private volatile BiConsumer<Position, Set<String>> officeListener = (_, _) -> {};
 
     public DeliveryHub(DeliveryRuntime runtime, DeliveryOptions options, SessionObserver observer) {
         this.runtime = runtime;
@@ -47,6 +55,7 @@ public final class DeliveryHub implements SessionAcceptor {
     public void detachLedger(Message.Rejection.Reason reason, String detail) {
         readiness.clearGeneration(reason == Message.Rejection.Reason.DEFINITION_CHANGED);
         sessions.values().forEach(session -> session.terminate(reason, detail));
+        suspendedSessions.values().forEach(session -> session.terminate(reason, detail));
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
@@ -55,7 +64,14 @@ public final class DeliveryHub implements SessionAcceptor {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation != null) {
             confirmation.generation().encoder().evictExpiredChunks();
+            Ledger ledger = confirmation.generation().ledger();
+            officeListener.accept(ledger.getHead(), ledger.getOfficeIds());
         }
+    }
+
+    /** Sets the receiver of the head and its office ids, at each confirmation. It must not block. */
+    public void setOfficeListener(BiConsumer<Position, Set<String>> listener) {
+        officeListener = listener;
     }
 
     /** Wakes the sessions that wait for a new horizon. */
@@ -69,17 +85,20 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     @Override
-    public Link.Listener openSession(Message.Hello hello, Link link) {
+    public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
+        boolean suspended = grant.scope() == Grant.Scope.SUSPENDED;
+        Map<String, Session> registry = suspended ? suspendedSessions : sessions;
         Session session = new Session(
                 runtime.nanoClock(),
                 options.silenceTimeout(),
                 readiness,
-                observer,
+                suspended ? new DiscardingObserver() : observer,
                 loopFactory,
-                released -> sessions.remove(hello.officeId(), released),
+                released -> registry.remove(hello.officeId(), released),
                 link,
-                hello);
-        session.start(sessions.put(hello.officeId(), session));
+                hello,
+                grant);
+        session.start(registry.put(hello.officeId(), session));
         return session;
     }
 

@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAck;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
 import dev.slicerelay.delivery.DeliveryState.AwaitingWritable;
@@ -19,8 +20,10 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one admitted office current: sequences the steps of one delivery at a time through the states of {@link
@@ -40,6 +43,10 @@ final class DeliveryLoop {
     private final SessionExecutor executor;
     private final Ledger ledger;
     private final DeliveryPlanner planner;
+
+    /** Whether the office has a slice that its {@link Grant} excludes. No position describes its rows then. */
+    private final BooleanSupplier sliceWithheld;
+
     private final DeliveryPacer pacer;
     private final Auditor auditor;
     private final long connectionHorizon;
@@ -65,6 +72,9 @@ final class DeliveryLoop {
     /** Whether this connection's last query belonged to a reconciliation of all tables, which counts as an audit. */
     private boolean comparedAllTables;
 
+    /** The position in this connection's last Commit. */
+    private @Nullable Position committedPosition;
+
     private boolean pollPending;
     private long lastCommitNanos;
     private long sentRowCount;
@@ -79,6 +89,7 @@ final class DeliveryLoop {
             SessionExecutor executor,
             Ledger ledger,
             DeliveryPlanner planner,
+            BooleanSupplier sliceWithheld,
             DeliveryPacer pacer,
             Auditor auditor) {
         this.runtime = runtime;
@@ -90,6 +101,7 @@ final class DeliveryLoop {
         this.executor = executor;
         this.ledger = ledger;
         this.planner = planner;
+        this.sliceWithheld = sliceWithheld;
         this.pacer = pacer;
         this.auditor = auditor;
         connectionHorizon = ledger.getHead().horizon();
@@ -154,7 +166,9 @@ final class DeliveryLoop {
                 officeId,
                 phase,
                 report,
-                phase == Phase.LIVE && !isReconciliationRequired() ? cursor : Position.NONE,
+                phase == Phase.LIVE && !isReconciliationRequired() && !sliceWithheld.getAsBoolean()
+                        ? cursor
+                        : Position.NONE,
                 ledger.computeLagMillis(cursor),
                 silenceMillis,
                 sentRowCount,
@@ -164,7 +178,7 @@ final class DeliveryLoop {
 
     /** Starts the next delivery if one is due. */
     void poll() {
-        if (!(state instanceof Idle)) {
+        if (!(state instanceof Idle) || (committedPosition != null && sliceWithheld.getAsBoolean())) {
             return;
         }
         long nowNanos = runtime.getNanos();
@@ -184,7 +198,7 @@ final class DeliveryLoop {
 
     void onAck(OfficeReport report) {
         if (!(state instanceof AwaitingAck(Transfer transfer))
-                || !report.position().equals(transfer.getTarget())) {
+                || !report.position().equals(committedPosition)) {
             throw new MalformedDataException(
                     "unexpected acknowledgement of horizon " + report.position().horizon());
         }
@@ -199,7 +213,8 @@ final class DeliveryLoop {
         }
         migrationPending = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
-        position = transfer.getTarget();
+        position = report.position();
+        positionUsable &= !position.equals(Position.NONE);
         cursor = position;
         slot = transfer.getSlot();
         phase = Phase.LIVE;
@@ -340,7 +355,8 @@ final class DeliveryLoop {
     private void continueTransfer(Transfer transfer) {
         sentRowCount = transfer.getSentRowCount();
         if (transfer.isComplete()) {
-            link.send(new Message.Commit(transfer.getTarget()));
+            committedPosition = sliceWithheld.getAsBoolean() ? Position.NONE : transfer.getTarget();
+            link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));
             lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
             if (link.isWritable()) {

@@ -6,6 +6,9 @@ import java.util.function.Supplier;
 
 /** Wires the delivery loop of an admitted office to the collaborators that all sessions share. Thread-safe. */
 final class DeliveryLoopFactory {
+    /** An id whose slice is always empty, because PostgreSQL text cannot contain NUL. */
+    private static final String NO_OFFICE_ID = "\0";
+
     private final DeliveryRuntime runtime;
     private final DeliveryOptions options;
     private final SessionObserver observer;
@@ -30,8 +33,10 @@ final class DeliveryLoopFactory {
             SessionExecutor executor,
             Generation generation,
             String officeId,
+            Grant grant,
             Supplier<OfficeReport> latestReport) {
         Ledger ledger = generation.ledger();
+        boolean restricted = grant.scope() != Grant.Scope.SLICE;
         return new DeliveryLoop(
                 runtime,
                 options,
@@ -40,8 +45,9 @@ final class DeliveryLoopFactory {
                 link,
                 executor,
                 ledger,
-                new DeliveryPlanner(generation, officeId, runtime::createId),
-                new DeliveryPacer(options, ledger.countOffices(), runtime.getNanos()),
+                new DeliveryPlanner(generation, restricted ? NO_OFFICE_ID : officeId, runtime::createId),
+                () -> restricted && ledger.getOfficeIds().contains(officeId),
+                new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));
     }

@@ -45,6 +45,7 @@ final class Session implements Link.Listener {
     private final Consumer<Session> releaseHandler;
     private final Link link;
     private final Message.Hello hello;
+    private final Grant grant;
     private final SessionExecutor executor;
     private final long connectedNanos;
 
@@ -68,7 +69,8 @@ final class Session implements Link.Listener {
             DeliveryLoopFactory loopFactory,
             Consumer<Session> releaseHandler,
             Link link,
-            Message.Hello hello) {
+            Message.Hello hello,
+            Grant grant) {
         this.nanoClock = nanoClock;
         this.silenceTimeout = silenceTimeout;
         this.readiness = readiness;
@@ -77,6 +79,7 @@ final class Session implements Link.Listener {
         this.releaseHandler = releaseHandler;
         this.link = link;
         this.hello = hello;
+        this.grant = grant;
         executor = new SessionExecutor(link, () -> status = computeStatus(), this::handleFailure);
         report = hello.report();
         connectedNanos = nanoClock.getAsLong();
@@ -87,7 +90,7 @@ final class Session implements Link.Listener {
 
     void start(@Nullable Session previous) {
         if (previous != null) {
-            state = new Admitting(previous.takeWork());
+            state = new Admitting(previous.takeWork(grant));
         }
         executor.runTask(this::admitOffice);
         executor.scheduleTask(this::onTick, TICK_NANOS);
@@ -203,19 +206,19 @@ final class Session implements Link.Listener {
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()
                 ? OptionalInt.empty()
                 : ledger.tryFindSlot(hello.officeId());
-        if (slot.isEmpty()) {
+        if (slot.isEmpty() || (grant.scope() == Grant.Scope.ABSENT && slot.getAsInt() != Slices.NOT_FOUND)) {
             return false;
         }
         boolean needsMigration = hello.schemaHash() != generation.schemaHash();
         link.send(new Message.Welcome(needsMigration ? ledger.getSchema() : null));
         link.flush();
-        DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), () -> report);
+        DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), grant, () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();
         enterState(new Serving(generation, loop));
         loop.start(
                 hello,
                 slot.getAsInt(),
-                inHistory && slot.getAsInt() != Slices.NOT_FOUND,
+                inHistory && slot.getAsInt() != Slices.NOT_FOUND && grant.allowsCatchUpFrom(position),
                 needsMigration,
                 inheritedWork);
         return true;
@@ -296,11 +299,14 @@ final class Session implements Link.Listener {
     }
 
     /** Ends this session in favour of a newer one of the same office. Any thread may call it. */
-    private CompletableFuture<Work> takeWork() {
+    private CompletableFuture<Work> takeWork(Grant nextGrant) {
         return Work.createNone()
                 .thenComposeAsync(
                         _ -> {
                             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office has opened another connection");
+                            if (!grant.equals(nextGrant)) {
+                                discardWork();
+                            }
                             return releaseWork();
                         },
                         link);

@@ -14,5 +14,5 @@ public interface SessionAcceptor {
     boolean hasBeenReady(Duration duration);
 
     /** Starts a session, which sends the welcome or a rejection. Called on the thread that owns {@code link}. */
-    Link.Listener openSession(Message.Hello hello, Link link);
+    Link.Listener openSession(Message.Hello hello, Grant grant, Link link);
 }

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -237,9 +238,9 @@ public final class Ledger {
         return horizon < lastConversionHorizon ? null : window.pinHorizon(horizon);
     }
 
-    /** Returns the number of offices at the head. Never blocks. */
-    public int countOffices() {
-        return slices.getOfficeSlots().size();
+    /** Returns the ids in the offices table at the head, or at the batch that is being appended. Never blocks. */
+    public Set<String> getOfficeIds() {
+        return slices.getOfficeSlots().keySet();
     }
 
     public RowImages getImages() {

@@ -1,5 +1,6 @@
 package dev.slicerelay.transport;
 
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.MalformedDataException;
@@ -134,7 +135,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         access = candidate;
         pending.removeConnection(channel);
         channel.pipeline().get(FrameDecoder.class).allowOfficeFrames();
-        listener = sessions.openSession(hello, link);
+        listener = sessions.openSession(hello, Grant.UNRESTRICTED, link);
         checkAccess();
     }
 

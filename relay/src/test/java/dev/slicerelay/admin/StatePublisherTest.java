@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ExceptionEntry;
@@ -158,7 +159,7 @@ final class StatePublisherTest {
                 authenticator,
                 new SessionAcceptor() {
                     @Override
-                    public Link.Listener openSession(Message.Hello hello, Link link) {
+                    public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
                         throw new AssertionError("unexpected office connection");
                     }
 

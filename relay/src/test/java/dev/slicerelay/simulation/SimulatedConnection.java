@@ -2,6 +2,7 @@ package dev.slicerelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.office.RelayLink;
@@ -77,7 +78,7 @@ final class SimulatedConnection {
             return;
         }
         if (listener == null) {
-            listener = instance.hub().openSession((Message.Hello) message, relayEnd);
+            listener = instance.hub().openSession((Message.Hello) message, Grant.UNRESTRICTED, relayEnd);
         } else if (message instanceof Message.Ack && environment.shouldInjectFault(3)) {
             environment.recordCoverage(CoveragePoint.LOST_ACKNOWLEDGEMENT);
             dropConnection();

@@ -3,6 +3,7 @@ package dev.slicerelay.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.Column;
@@ -153,7 +154,7 @@ final class ServerFixture implements AutoCloseable {
         }
 
         @Override
-        public Link.Listener openSession(Message.Hello hello, Link link) {
+        public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
             openSessionCount.incrementAndGet();
             Link.Listener session = new EchoSession(link, openSessionCount);
             session.onMessage(new Message.Welcome(null));

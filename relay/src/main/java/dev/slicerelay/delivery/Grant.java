@@ -1,0 +1,27 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.model.Position;
+
+/**
+ * What a token entitles a session to. A session ends when the grant of its token changes.
+ *
+ * @param firstHorizon the horizon at which the token was issued. An office at an earlier position is reconciled, because
+ *     a catch-up would name keys that left its slice before then.
+ */
+public record Grant(Scope scope, long firstHorizon) {
+    public static final Grant UNRESTRICTED = new Grant(Scope.SLICE, 0);
+
+    boolean allowsCatchUpFrom(Position position) {
+        return scope == Scope.SLICE && position.horizon() >= firstHorizon;
+    }
+
+    /** The rows that a session may deliver. */
+    public enum Scope {
+        /** The office's slice. */
+        SLICE,
+        /** No rows, because the office's row is absent. If it returns, the source decides between the other two scopes. */
+        ABSENT,
+        /** No rows, although the office id exists. It may be another office's now, so the session does not represent it. */
+        SUSPENDED
+    }
+}
