@@ -63,15 +63,25 @@ public final class FileTrees {
         }
     }
 
-    /** Replaces {@code target} with a copy of {@code source}. */
+    /** Replaces {@code target} with a copy of {@code source}, without the files that are deleted meanwhile. */
     public static void copyTree(Path source, Path target) {
         deleteTree(target);
         try {
             for (Path path : listTree(source)) {
-                Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+                copyIfExists(path, target.resolve(source.relativize(path)));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void copyIfExists(Path source, Path target) throws IOException {
+        try {
+            Files.copy(source, target, StandardCopyOption.COPY_ATTRIBUTES);
+        } catch (NoSuchFileException e) {
+            if (Files.exists(source)) {
+                throw e;
+            }
         }
     }
 

@@ -82,6 +82,71 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
+    /**
+     * Starts an asynchronous streaming standby from an online backup of this server. It has this server's settings and
+     * another port.
+     */
+    public PostgresServer startStandby() {
+        Map<String, String> standbySettings = new LinkedHashMap<>(settings);
+        standbySettings.remove("port");
+        Path standbyDirectory = TemporaryDirectory.create(requireNonNull(directory.getParent()), "postgres")
+                .path();
+        Path data = standbyDirectory.resolve("data");
+        try (Connection connection = getDatabase("postgres").connect()) {
+            // The temporary slot keeps the backup's WAL until the standby has replayed it.
+            Queries.execute(
+                    connection,
+                    "SELECT pg_create_physical_replication_slot('backup_' || pg_backend_pid(), true, true),"
+                            + " pg_backup_start('standby', true)");
+            FileTrees.copyTree(getDataDirectory(), data);
+            String label = Queries.queryStrings(connection, "SELECT labelfile FROM pg_backup_stop(false)")
+                    .getFirst();
+            Files.delete(data.resolve("postmaster.pid"));
+            FileTrees.deleteTree(data.resolve("pg_replslot"));
+            assignToServerUser(standbyDirectory);
+            assignToServerUser(Files.createDirectory(data.resolve("pg_replslot")));
+            assignToServerUser(Files.writeString(data.resolve("backup_label"), label));
+            assignToServerUser(Files.writeString(data.resolve("standby.signal"), ""));
+            FileTrees.appendLine(
+                    data.resolve("postgresql.auto.conf"),
+                    "primary_conninfo = 'host=127.0.0.1 user=postgres port=" + port + "'");
+            return launchServer(standbyDirectory, true, standbySettings);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (SQLException e) {
+            throw new IllegalStateException("Cannot back up the server on port " + port, e);
+        }
+    }
+
+    /** Waits until this standby has replayed every transaction that {@code primary} has committed. */
+    public void awaitReplay(PostgresServer primary) {
+        // The synchronous commit of a message also flushes earlier asynchronous commits.
+        String location = primary.getDatabase("postgres")
+                .queryRows("SELECT pg_logical_emit_message(true, 'testkit', '')")
+                .getFirst();
+        awaitCondition("pg_last_wal_replay_lsn() >= '" + location + "'");
+    }
+
+    /** Disconnects this standby from its primary, whose later transactions it then lacks. */
+    public void stopReplication() {
+        getDatabase("postgres").execute("ALTER SYSTEM SET primary_conninfo = ''");
+        getDatabase("postgres").execute("SELECT pg_reload_conf()");
+        awaitCondition("current_setting('primary_conninfo') = '' AND NOT EXISTS (TABLE pg_stat_wal_receiver)");
+    }
+
+    /** Makes this standby a primary. Its former primary stays writable. */
+    public void promote() {
+        getDatabase("postgres").execute("SELECT pg_promote(false)");
+        awaitCondition("NOT pg_is_in_recovery()");
+    }
+
+    private void awaitCondition(String condition) {
+        Polling.waitUntil(
+                condition + " on port " + port,
+                TIMEOUT,
+                () -> getDatabase("postgres").queryLong("SELECT count(*) WHERE " + condition) == 1);
+    }
+
     /** Returns this JVM's shared test server, which ends with the JVM. Callers must not stop, crash or close it. */
     public static PostgresServer getShared() {
         return SharedHolder.SERVER;

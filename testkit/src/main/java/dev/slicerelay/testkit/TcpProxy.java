@@ -25,10 +25,10 @@ public final class TcpProxy implements AutoCloseable {
     private static final int WINDOW_SEGMENTS = 64;
 
     private final ServerSocket listener;
-    private final int targetPort;
     private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
     private final AtomicLong downstreamByteCount = new AtomicLong();
 
+    private volatile int targetPort;
     private volatile long blackholeThreshold = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
@@ -63,6 +63,11 @@ public final class TcpProxy implements AutoCloseable {
     /** Returns {@code database}, which listens on the target port, as reached through this proxy. */
     public Database routeDatabase(Database database) {
         return new Database(database.jdbcUrl().replace(":" + targetPort + "/", ":" + getPort() + "/"));
+    }
+
+    /** Directs new connections to {@code targetPort}, as a DNS change does. Open connections keep their target. */
+    public void setTargetPort(int targetPort) {
+        this.targetPort = targetPort;
     }
 
     /** Returns the number of bytes forwarded from the target to clients. */

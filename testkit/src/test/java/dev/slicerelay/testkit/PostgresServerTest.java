@@ -23,4 +23,21 @@ class PostgresServerTest {
         assertThat(ProcessHandle.of(pid)).isEmpty();
         assertThat(server.getDataDirectory()).doesNotExist();
     }
+
+    @Test
+    void promotedStandbyHasOnlyReplicatedRowsAndDivergesFromItsPrimary() {
+        try (PostgresServer primary = PostgresServer.start();
+                PostgresServer standby = primary.startStandby()) {
+            Database original = primary.createDatabase("shop");
+            original.execute("CREATE TABLE item AS SELECT 1 AS id");
+            standby.awaitReplay(primary);
+            standby.stopReplication();
+            original.execute("INSERT INTO item VALUES (2)");
+            standby.promote();
+            standby.getDatabase("shop").execute("INSERT INTO item VALUES (3)");
+
+            assertThat(original.queryRows("TABLE item")).containsExactly("1", "2");
+            assertThat(standby.getDatabase("shop").queryRows("TABLE item")).containsExactly("1", "3");
+        }
+    }
 }
