@@ -37,6 +37,7 @@ import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.opentest4j.TestAbortedException;
 
 /**
  * One test's source database and processes. Register it in an instance field with {@code @RegisterExtension}.
@@ -213,7 +214,10 @@ public final class ClusterFixture implements AfterEachCallback {
                         .violations());
             }
             problems.addAll(cluster.findNodeFailures(allowedWarnings));
-            if (!problems.isEmpty() || context.getExecutionException().isPresent()) {
+            boolean hasFailed = context.getExecutionException()
+                    .filter(failure -> !(failure instanceof TestAbortedException))
+                    .isPresent();
+            if (!problems.isEmpty() || hasFailed) {
                 throw new AssertionError(String.join("\n", problems) + cluster.formatLogTails());
             }
         }
