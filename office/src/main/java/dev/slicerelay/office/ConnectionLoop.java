@@ -6,6 +6,7 @@ import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.office.RelayDialer.RelayConnection;
+import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
@@ -104,7 +105,7 @@ final class ConnectionLoop {
             logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
             avoidRelay(relay);
         } catch (RuntimeException e) {
-            logLocalFailure(e);
+            handleLocalFailure(e);
         } finally {
             stickyRelay = session.hasResumableWork() && relay.equals(candidates.getFirst()) ? relay : null;
             session.onDisconnected();
@@ -205,7 +206,7 @@ final class ConnectionLoop {
                 long waitMillis = Math.min(session.runTimers(), deadlineMillis - getMonotonicMillis());
                 boolean _ = stopSignal.await(waitMillis, TimeUnit.MILLISECONDS);
             } catch (RuntimeException e) {
-                logLocalFailure(e);
+                handleLocalFailure(e);
             }
         }
     }
@@ -218,10 +219,11 @@ final class ConnectionLoop {
         return stopSignal.getCount() > 0;
     }
 
-    private void logLocalFailure(RuntimeException failure) {
-        if (failure instanceof OfficeDatabaseException
-                || failure instanceof UncheckedIOException
-                || failure instanceof ConfigurationException) {
+    private void handleLocalFailure(RuntimeException failure) {
+        if (failure instanceof FatalDatabaseException || failure instanceof ConfigurationException) {
+            throw failure;
+        }
+        if (failure instanceof OfficeDatabaseException || failure instanceof UncheckedIOException) {
             logFailure("Cannot update the office database, will retry: " + failure.getMessage());
         } else {
             LOG.error("Unexpected failure, will retry", failure);

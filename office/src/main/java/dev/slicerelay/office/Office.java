@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
@@ -86,6 +87,8 @@ public final class Office implements AutoCloseable {
      * Blocks until the office has stopped.
      *
      * @throws RejectedException if it stopped because its token is unknown or revoked
+     * @throws ConfigurationException if it stopped because its database is not its own
+     * @throws FatalDatabaseException if it stopped because its WAL was deleted
      */
     public void awaitTermination() throws InterruptedException {
         thread.join();
@@ -120,7 +123,9 @@ public final class Office implements AutoCloseable {
             }
         } catch (IOException | InterruptedException | RuntimeException | Error e) {
             failure = e;
-            boolean expected = e instanceof RejectedException || e instanceof ConfigurationException;
+            boolean expected = e instanceof RejectedException
+                    || e instanceof ConfigurationException
+                    || e instanceof FatalDatabaseException;
             LOG.atError()
                     .setCause(expected ? null : e)
                     .log("Office {} stopped: {}", tokenFile.getToken().officeId(), e.getMessage());

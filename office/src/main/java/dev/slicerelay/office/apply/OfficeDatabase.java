@@ -49,6 +49,9 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Opens a read snapshot, before returning, of the office's inventory projected on {@code schema}. */
     Inspection openInspection(Schema schema);
 
+    /** Erases the values of removed rows from a SQLite database's files, and closes its inspections. It rewrites the file. */
+    default void eraseRemovedValues() {}
+
     /** Returns whether the large deliveries of offices on this machine are queuing for its cores. It affects only speed. */
     default boolean isMachineContended() {
         return false;

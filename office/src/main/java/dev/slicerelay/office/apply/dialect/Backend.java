@@ -13,6 +13,9 @@ public interface Backend extends AutoCloseable {
     /** Returns the permit that the writer's transactions use. */
     LoadPermit getPermit();
 
+    /** Erases deleted values from the files, if the office process owns them. No transaction of the office may be open. */
+    default void eraseRemovedValues() throws SQLException {}
+
     @Override
     default void close() {}
 }

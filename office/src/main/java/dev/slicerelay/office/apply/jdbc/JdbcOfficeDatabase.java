@@ -4,6 +4,7 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.dialect.Backend;
@@ -32,6 +33,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private long exceptionVersion;
     private String deliveryError = "";
     private boolean closed;
+    private @Nullable FatalDatabaseException fatalFailure;
 
     @FunctionalInterface
     private interface WriterCall<T> {
@@ -119,6 +121,16 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void eraseRemovedValues() {
+        inspections.forEach(SnapshotInspection::close);
+        callWriter(current -> {
+            current.pollExternalWrites();
+            backend.eraseRemovedValues();
+            return current;
+        });
+    }
+
+    @Override
     public boolean isMachineContended() {
         return backend.getPermit().isContended();
     }
@@ -143,6 +155,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             return call.apply(current);
         } catch (SQLException e) {
             throw new OfficeDatabaseException("office database error: " + current.describeError(e), e);
+        } catch (FatalDatabaseException e) {
+            fatalFailure = e;
+            // A reader that closed after the writer would checkpoint.
+            inspections.forEach(SnapshotInspection::close);
+            throw e;
         } finally {
             if (!current.isUsable()) {
                 closeWriter();
@@ -151,6 +168,9 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     private DatabaseWriter openWriter() {
+        if (fatalFailure != null) {
+            throw fatalFailure;
+        }
         if (closed) {
             throw new OfficeDatabaseException("the office database is closed");
         }

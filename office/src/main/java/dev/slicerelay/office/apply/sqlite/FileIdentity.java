@@ -21,6 +21,14 @@ record FileIdentity(Path path, @Nullable Object fileKey) {
         }
     }
 
+    boolean isUnchanged() {
+        try {
+            return equals(readIdentity(path));
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
     void requireUnchanged() throws SQLException {
         if (!equals(readIdentity(path))) {
             throw new SQLException(

@@ -112,12 +112,7 @@ public final class SqliteBackend implements Backend {
                     "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                     "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
             writtenFile = FileIdentity.readIdentity(file);
-            return new SqliteDialect(
-                    session,
-                    surrogates,
-                    permit,
-                    new WalCheckpointer(location, session, permit::isContended),
-                    writtenFile);
+            return new SqliteDialect(session, surrogates, permit, file);
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
@@ -141,7 +136,14 @@ public final class SqliteBackend implements Backend {
     public Dialect openReader() throws SQLException {
         SqlSession session = SqliteSessions.openSession(
                 file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
-        return new SqliteDialect(session, surrogates, new LoadPermit(), null, FileIdentity.readIdentity(file));
+        return new SqliteDialect(session, surrogates, new LoadPermit(), null);
+    }
+
+    @Override
+    public void eraseRemovedValues() throws SQLException {
+        try (SqlSession session = SqliteSessions.openSession(file.toUri().toString(), "PRAGMA fullfsync = ON")) {
+            RemovedValueEraser.eraseValues(session);
+        }
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,9 +46,10 @@ final class SqliteDialect implements Dialect {
     private final SqliteRowStatements rowStatements;
     private final OrphanScanner orphans;
     private final RollbackTriggers rollbackTriggers;
-    private final @Nullable WalCheckpointer checkpointer;
     private final LoadPermit permit;
-    private final FileIdentity file;
+    /** Null for a reader. */
+    private @Nullable WriteAheadLog log;
+
     private boolean temporaryDataInMemory;
     private boolean journalInMemory;
     private boolean hasStagingFile;
@@ -55,23 +57,21 @@ final class SqliteDialect implements Dialect {
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
 
-    SqliteDialect(
-            SqlSession session,
-            Surrogates surrogates,
-            LoadPermit permit,
-            @Nullable WalCheckpointer checkpointer,
-            FileIdentity file)
+    SqliteDialect(SqlSession session, Surrogates surrogates, LoadPermit permit, @Nullable Path writtenFile)
             throws SQLException {
-        this.file = file;
         this.permit = permit;
         this.session = session;
-        this.checkpointer = checkpointer;
         orphans = new OrphanScanner(session);
         rollbackTriggers = new RollbackTriggers(session);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
         rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), permit);
         dataVersion = session.queryLong("PRAGMA data_version");
+        log = writtenFile == null ? null : WriteAheadLog.openLog(writtenFile, session, permit::isContended);
+    }
+
+    WriteAheadLog getLog() {
+        return requireNonNull(log);
     }
 
     @Override
@@ -126,7 +126,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public boolean pollExternalWrites() throws SQLException {
-        file.requireUnchanged();
+        getLog().files().requireUnchanged();
         long previous = dataVersion;
         dataVersion = prepareNative("PRAGMA data_version").queryLong(0);
         return dataVersion != previous;
@@ -177,6 +177,21 @@ final class SqliteDialect implements Dialect {
                 || hasLocalTables()) {
             return;
         }
+        DatabaseFiles files = getLog().files();
+        getLog().checkpointer().awaitPass();
+        files.requireUnchanged();
+        log = null;
+        files.close();
+        enlargePages();
+        log = WriteAheadLog.openLog(files.getPath(), session, permit::isContended);
+        // Reopening the WAL changes data_version, which would request an audit.
+        long version = session.queryLong("PRAGMA data_version");
+        if (!hasLocalTables()) {
+            dataVersion = version;
+        }
+    }
+
+    private void enlargePages() throws SQLException {
         try {
             session.executeSql("PRAGMA journal_mode = DELETE");
         } catch (SQLException e) {
@@ -189,12 +204,6 @@ final class SqliteDialect implements Dialect {
         session.executeSql("VACUUM");
         // The statement commits only after its result row.
         session.scanRows("PRAGMA journal_mode = WAL", _ -> {});
-        requireNonNull(checkpointer).readPageSize();
-        // Reopening the WAL changes data_version, which would request an audit.
-        long version = session.queryLong("PRAGMA data_version");
-        if (!hasLocalTables()) {
-            dataVersion = version;
-        }
     }
 
     /** Valid only before the first delivery, when no table is replicated. */
@@ -204,7 +213,7 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
-        requireNonNull(checkpointer).completePassIfDue();
+        getLog().checkpointer().completePassIfDue();
         // The setting cannot change inside a transaction.
         if (enforcingForeignKeys == suspendForeignKeys) {
             session.executeSql("PRAGMA foreign_keys = " + !suspendForeignKeys);
@@ -220,7 +229,7 @@ final class SqliteDialect implements Dialect {
             session.executeSql("PRAGMA temp_store = FILE");
             hasStagingFile = false;
         }
-        session.executeUpdate("BEGIN IMMEDIATE");
+        getLog().writeLock().beginTransaction();
         journalInMemory = temporaryDataInMemory;
         if (temporaryDataInMemory) {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
@@ -284,13 +293,17 @@ final class SqliteDialect implements Dialect {
         rollbackTriggers.restoreTriggers();
         permit.releasePermit();
         session.executeUpdate("COMMIT");
-        requireNonNull(checkpointer).startPassIfDue();
+        getLog().writeLock().endTransaction();
+        getLog().checkpointer().startPassIfDue();
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
         permit.releasePermit();
         SqliteSessions.rollbackSession(session);
+        if (log != null) {
+            log.writeLock().endTransaction();
+        }
     }
 
     @Override
@@ -332,9 +345,12 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void close() throws SQLException {
-        if (checkpointer != null) {
-            checkpointer.close();
+        try (DatabaseFiles _ = log == null ? null : log.files();
+                session) {
+            if (log != null && !session.getConnection().isClosed()) {
+                rollbackTransaction();
+                log.checkpointer().emptyLog();
+            }
         }
-        session.close();
     }
 }

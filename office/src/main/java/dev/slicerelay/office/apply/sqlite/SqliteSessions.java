@@ -8,7 +8,7 @@ import org.sqlite.SQLiteOpenMode;
 
 /** Opens and rolls back SQLite connections, to an office database or to a temporary one. */
 public final class SqliteSessions {
-    private static final int BUSY_TIMEOUT_MILLIS = 5000;
+    static final int BUSY_TIMEOUT_MILLIS = 5000;
 
     private SqliteSessions() {}
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed. The second thread copies the
  * bulk while commits continue, and the writer then copies the remainder between two transactions.
  */
-public final class WalCheckpointer implements AutoCloseable {
+public final class WalCheckpointer {
     /** A checkpoint is due at a WAL size between three quarters of this and all of it. */
     public static final long THRESHOLD_BYTES = 16 * 1024L * 1024;
 
@@ -32,10 +32,10 @@ public final class WalCheckpointer implements AutoCloseable {
     private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
-    private final String location;
+    private final DatabaseFiles files;
     private final SqlSession writer;
     private final BooleanSupplier isMachineContended;
-    private long thresholdFrameCount;
+    private final long thresholdFrameCount;
     private long frameCount;
     private long dueFrameCount;
     /** The size at which the writer waits for {@link #pass}. */
@@ -46,16 +46,11 @@ public final class WalCheckpointer implements AutoCloseable {
     /** A background checkpoint. Completing {@code demand} ends its postponement. */
     private record Pass(CompletableFuture<Boolean> demand, CompletableFuture<?> end) {}
 
-    WalCheckpointer(String location, SqlSession writer, BooleanSupplier isMachineContended) throws SQLException {
+    WalCheckpointer(DatabaseFiles files, SqlSession writer, long pageSize, BooleanSupplier isMachineContended) {
         this.isMachineContended = isMachineContended;
-        this.location = location;
+        this.files = files;
         this.writer = writer;
-        readPageSize();
-    }
-
-    /** Must follow a change of the page size. */
-    void readPageSize() throws SQLException {
-        thresholdFrameCount = THRESHOLD_BYTES / writer.queryLong("PRAGMA page_size");
+        thresholdFrameCount = THRESHOLD_BYTES / pageSize;
     }
 
     /** Called after each commit. */
@@ -96,7 +91,16 @@ public final class WalCheckpointer implements AutoCloseable {
         }
     }
 
-    private void awaitPass() {
+    /** Moves all content into the database file, unless another connection prevents that. The writer must close afterwards. */
+    void emptyLog() {
+        awaitPass();
+        runOrWarn(() -> {
+            writer.executeSql("PRAGMA busy_timeout = 0");
+            writer.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
+        });
+    }
+
+    void awaitPass() {
         if (pass != null) {
             pass.demand().complete(true);
             pass.end().join();
@@ -112,10 +116,11 @@ public final class WalCheckpointer implements AutoCloseable {
                     .join();
         }
         runOrWarn(() -> {
-            try (SqlSession session = SqliteSessions.openSession(location, "PRAGMA checkpoint_fullfsync = ON")) {
+            try (SqlSession session = SqliteSessions.openSession(
+                    files.getPath().toUri().toString(), "PRAGMA checkpoint_fullfsync = ON")) {
                 // SQLite syncs the database file only after a round during which nothing was committed. Without such a
                 // round, the writer's checkpoint would wait for every page of the pass.
-                for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+                for (int round = 0; round < MAX_ROUND_COUNT && files.isUnchanged(); round++) {
                     long copiedFrameCount = new NativeStatement(session.prepareStatement(CHECKPOINT)).queryLong(2);
                     if (copiedFrameCount >= countFrames(session)) {
                         break;
@@ -131,14 +136,15 @@ public final class WalCheckpointer implements AutoCloseable {
 
     private void runOrWarn(SqlSession.SqlAction checkpoint) {
         try {
-            checkpoint.run();
+            // The pages of an unlinked WAL would overwrite those that other connections have committed since.
+            if (files.isUnchanged()) {
+                checkpoint.run();
+            }
         } catch (SQLException e) {
-            LOG.warn("WAL checkpoint of {} failed and is retried after later commits: {}", location, e.getMessage());
+            LOG.warn(
+                    "WAL checkpoint of {} failed and is retried after later commits: {}",
+                    files.getPath(),
+                    e.getMessage());
         }
-    }
-
-    @Override
-    public void close() {
-        awaitPass();
     }
 }

@@ -1,0 +1,100 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.FatalDatabaseException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The database file, WAL and wal-index that the write connection uses. It notices when one of them is deleted or replaced,
+ * which SQLite does not. Thread-safe.
+ *
+ * <p>SQLite's last connection checkpoints when it closes, and then deletes {@code -wal} and {@code -shm} by name. That would
+ * destroy a WAL that has replaced ours, and a reader without write access to the directory needs both files. So this object
+ * holds a read-only connection, which cannot do either, and must be closed after all others.
+ */
+final class DatabaseFiles implements AutoCloseable {
+    private final FileIdentity database;
+    private final FileIdentity wal;
+    private final FileIdentity walIndex;
+    private final WalIndexFile walIndexFile;
+    private final FileInputStream walContent;
+    private final SqlSession lastSession;
+    private @Nullable String walLossMessage;
+
+    /** A connection must have {@code path} open in WAL mode. */
+    DatabaseFiles(Path path) throws SQLException {
+        database = FileIdentity.readIdentity(path);
+        lastSession = SqliteSessions.openSession(path.toUri() + "?mode=ro", "PRAGMA schema_version");
+        try {
+            wal = FileIdentity.readIdentity(Path.of(path + "-wal"));
+            walIndex = FileIdentity.readIdentity(Path.of(path + "-shm"));
+            walIndexFile = WalIndexFile.openFile(walIndex);
+            walContent = new FileInputStream(wal.path().toFile());
+        } catch (IOException | SQLException e) {
+            lastSession.close();
+            throw new SQLException("cannot open the WAL of " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    Path getPath() {
+        return database.path();
+    }
+
+    WalIndexFile getWalIndex() {
+        return walIndexFile;
+    }
+
+    boolean isUnchanged() {
+        return database.isUnchanged() && wal.isUnchanged() && walIndex.isUnchanged();
+    }
+
+    /** Throws {@link FatalDatabaseException} if new connections use the same database file with another WAL or wal-index. */
+    synchronized void requireUnchanged() throws SQLException {
+        if (walLossMessage == null) {
+            if (isUnchanged()) {
+                return;
+            }
+            database.requireUnchanged();
+            walLossMessage = wal.isUnchanged()
+                    ? walIndex.path() + " was deleted or replaced while the office was running"
+                    : wal.path() + " was deleted or replaced while the office was running; " + saveWal();
+        }
+        throw new FatalDatabaseException(
+                walLossMessage + ". Restart every program that has the database open, and the office");
+    }
+
+    /** The unlinked WAL may have the only copy of local rows. Returns the outcome for the error message. */
+    private String saveWal() {
+        try {
+            Path directory = requireNonNull(getPath().getParent());
+            Path copy = Files.createTempFile(directory, wal.path().getFileName() + "-", ".unlinked");
+            try (OutputStream output = new FileOutputStream(copy.toFile())) {
+                walContent.transferTo(output);
+            }
+            FileOperations.syncFile(copy);
+            FileOperations.syncFile(directory);
+            return "its content is saved as " + copy;
+        } catch (IOException e) {
+            return "its content cannot be saved: " + e;
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (lastSession) {
+            walContent.close();
+        } catch (IOException e) {
+            throw new SQLException("cannot close " + wal.path() + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.io.IOException;
+import java.nio.channels.FileLock;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins write transactions so that none restarts the WAL while another process is checkpointing.
+ *
+ * <p>A checkpoint of SQLite before 3.51.3 does not notice such a restart. It marks frames of the new WAL as copied, which
+ * corrupts the file. A transaction restarts the WAL only if all of it was checkpointed when the transaction began, so such a
+ * transaction also holds the checkpoint lock. That costs other processes nothing, since they have no frame to copy.
+ */
+final class WriteLock {
+    private static final long RETRY_INTERVAL_MILLIS = 2;
+
+    private final SqlSession session;
+    private final WalIndexFile walIndex;
+    private final WalCheckpointer checkpointer;
+    private @Nullable FileLock checkpointLock;
+
+    WriteLock(SqlSession session, WalIndexFile walIndex, WalCheckpointer checkpointer) {
+        this.session = session;
+        this.walIndex = walIndex;
+        this.checkpointer = checkpointer;
+    }
+
+    void beginTransaction() throws SQLException {
+        for (long waitedMillis = 0;
+                waitedMillis < SqliteSessions.BUSY_TIMEOUT_MILLIS;
+                waitedMillis += RETRY_INTERVAL_MILLIS) {
+            session.executeUpdate("BEGIN IMMEDIATE");
+            if (tryProtectRestart()) {
+                return;
+            }
+            // The other checkpoint may be waiting for the write lock.
+            session.executeUpdate("ROLLBACK");
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+        }
+        throw new SQLException("database is locked by the checkpoint of another process");
+    }
+
+    private boolean tryProtectRestart() throws SQLException {
+        try {
+            if (!walIndex.isRestartPossible()) {
+                return true;
+            }
+            // The lock belongs to the process, so the end of our own checkpoint would release it.
+            checkpointer.awaitPass();
+            checkpointLock = walIndex.tryLockCheckpoints();
+            return checkpointLock != null;
+        } catch (IOException e) {
+            throw new SQLException("cannot lock the wal-index: " + e, e);
+        }
+    }
+
+    /** Must follow the transaction's commit or rollback. */
+    void endTransaction() throws SQLException {
+        try (FileLock _ = checkpointLock) {
+            checkpointLock = null;
+        } catch (IOException e) {
+            throw new SQLException("cannot unlock the wal-index: " + e, e);
+        }
+    }
+}
