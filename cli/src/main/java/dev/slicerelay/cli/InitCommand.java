@@ -36,13 +36,9 @@ final class InitCommand extends SourceCommand {
                     .install(rules, List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
             new SecurityStore(source).initialize();
         }
-        List<String> readers = new SecurityStore(source).listRestrictedReaders();
-        if (!readers.isEmpty()) {
-            getErrorOutput()
-                    .println(
-                            "Row-level security hides the relays' key from " + Formats.formatList(readers)
-                                    + ". A pg_dump by such a role fails unless it has the option --enable-row-security or the role has BYPASSRLS.");
-        }
+        new Installer(source)
+                .listAffectedDumpRoles()
+                .forEach(role -> getErrorOutput().println(role.describeFix()));
         List<String> tables = definition.getOfficeSchema().tables().stream()
                 .map(Table::getDisplayName)
                 .toList();

@@ -18,6 +18,11 @@ import picocli.CommandLine.ExitCode;
         footer = {"  slicerelay status", "  slicerelay status --json | jq '.offices[] | select(.parkedCount > 0)'"})
 final class StatusCommand extends SourceCommand {
     @Override
+    Source openSource(String url) {
+        return Source.openReadOnly(url);
+    }
+
+    @Override
     int runCommand(Source source) throws SQLException {
         FleetStatus fleet = FleetStatus.read(source);
         printResult(

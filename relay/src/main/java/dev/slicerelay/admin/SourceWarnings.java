@@ -1,6 +1,9 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.capture.JournalRotation;
+import dev.slicerelay.capture.Publications;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.source.SynchronousStandbys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -8,7 +11,8 @@ import java.util.List;
 
 /** The warnings that follow from the source alone. Each console reads them every two seconds, so readers must be cheap. */
 final class SourceWarnings {
-    private static final List<WarningReader> READERS = List.of();
+    private static final List<WarningReader> READERS =
+            List.of(SynchronousStandbys::readWarnings, Publications::readWarnings, JournalRotation::readWarnings);
 
     private interface WarningReader {
         List<Warning> readWarnings(Connection connection) throws SQLException;

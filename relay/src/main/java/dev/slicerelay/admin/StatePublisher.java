@@ -6,6 +6,7 @@ import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.BatchUpdateException;
@@ -125,7 +126,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     }
 
     private void publishUntilFailure(RelayOperations operations) throws InterruptedException {
-        try (Connection connection = source.openConnection()) {
+        try (Connection connection = source.openConnection();
+                LocalCommits _ = LocalCommits.openScope(connection)) {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
             Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
             Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "close-sessions.sql"), relay);

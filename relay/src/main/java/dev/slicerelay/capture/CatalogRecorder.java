@@ -63,6 +63,7 @@ final class CatalogRecorder {
         CatalogState state = new CatalogState(compilation.definition().id(), tables);
         Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
         triggers.dropTriggersUnlessLocked(unreachedTables);
+        triggers.normalizeTriggers();
         return true;
     }
 }

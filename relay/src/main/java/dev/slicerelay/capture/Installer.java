@@ -5,6 +5,7 @@ import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -31,6 +32,7 @@ public final class Installer {
     public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
             Compilation compilation = compileRules(rules);
+            Publications.requireUnpublished(connection);
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
             SourceSchema.migrateSchema(connection, extraScripts, LOCK_RETRY_TIMEOUT);
             Installation.requireSameOrigin(connection);
@@ -38,6 +40,7 @@ public final class Installer {
             // unavailable.
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
             long[] tableIds = Triggers.getTableIds(compilation.definition());
+            SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
             Sql.executeUpdate(
                     connection,
@@ -47,13 +50,15 @@ public final class Installer {
                     compilation.definition().id());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
+            triggers.normalizeTriggers();
             return compilation.definition();
         }
     }
 
     /** Removes the triggers and the schema. Returns false if nothing was installed. */
     public boolean uninstall() throws SQLException {
-        try (Connection connection = openExclusiveConnection()) {
+        try (Connection connection = openExclusiveConnection();
+                LocalCommits _ = LocalCommits.openScope(connection)) {
             if (!Installation.hasSchema(connection)) {
                 return false;
             }
@@ -68,9 +73,7 @@ public final class Installer {
             Sql.executeUpdate(connection, Sql.getResource(Installer.class, "clear-rules.sql"));
             new Triggers(connection, RETRY_LIMIT)
                     .dropTriggers(Triggers.findOtherCapturedTables(connection, new long[0]));
-            Sql.executeScript(connection, "SET lock_timeout = '200ms'");
-            Retries.retryConflicts(
-                    LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, "DROP SCHEMA slicerelay CASCADE"));
+            SourceSchema.dropSchema(connection, LOCK_RETRY_TIMEOUT);
             return true;
         }
     }
@@ -89,6 +92,16 @@ public final class Installer {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             return RulesCompiler.rebind(
                     snapshot, rules, Installation.findBindings(snapshot).orElse(null));
+        }
+    }
+
+    /** Returns the login roles that can dump the rest of the database, but not the schema {@code slicerelay}. */
+    public List<DumpRole> listAffectedDumpRoles() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return Sql.queryRows(
+                    connection,
+                    Sql.getResource(Installer.class, "read-affected-dump-roles.sql"),
+                    row -> new DumpRole(row.getString(1), row.getBoolean(2), row.getBoolean(3)));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -105,10 +106,11 @@ final class JournalMaintainer implements AutoCloseable {
     }
 
     private void runTask(Task task) {
-        try (Connection connection = source.getConnection()) {
+        try (Connection connection = source.getConnection();
+                LocalCommits _ = LocalCommits.openScope(connection)) {
             task.runOn(connection);
         } catch (SQLException e) {
-            boolean expected = executor.isShutdown() || Retries.isConflict(e) || Source.isConnectionFailure(e);
+            boolean expected = executor.isShutdown() || Retries.isContention(e) || Source.isConnectionFailure(e);
             LOG.atLevel(expected ? Level.DEBUG : Level.WARN)
                     .log("Journal maintenance failed and will be retried: {}", e.getMessage());
         }

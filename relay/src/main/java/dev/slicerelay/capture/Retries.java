@@ -9,8 +9,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Repeats work on the source that lost a race or timed out on a lock. */
 final class Retries {
-    /** Serialization failure, deadlock, lock timeout, duplicate key, and a concurrently renamed table or schema. */
-    private static final Set<String> CONFLICT_STATES = Set.of("40001", "40P01", "55P03", "23505", "42P01", "3F000");
+    /** Serialization failure, deadlock, lock timeout and duplicate key. */
+    private static final Set<String> CONTENTION_STATES = Set.of("40001", "40P01", "55P03", "23505");
+
+    /** An undefined table or schema, which may have been renamed concurrently. */
+    private static final Set<String> UNDEFINED_NAME_STATES = Set.of("42P01", "3F000");
 
     private static final Set<String> LOST_RACE_STATES = Set.of("40001", "23505");
     private static final int MIN_LOST_RACE_RETRIES = 8;
@@ -57,7 +60,11 @@ final class Retries {
     }
 
     static boolean isConflict(SQLException error) {
-        return CONFLICT_STATES.contains(String.valueOf(error.getSQLState()));
+        return isContention(error) || UNDEFINED_NAME_STATES.contains(String.valueOf(error.getSQLState()));
+    }
+
+    static boolean isContention(SQLException error) {
+        return CONTENTION_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
     static SQLException createConflict(String message) {

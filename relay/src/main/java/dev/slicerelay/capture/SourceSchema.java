@@ -6,11 +6,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * Creates the schema {@code slicerelay}, or migrates it in place.
+ * Creates, migrates and drops the schema {@code slicerelay}.
  *
  * <p>The same scripts, in one transaction, reach the current version from no schema, from an older version, and from the
  * empty tables of a schema-only dump. So each script is idempotent and keeps existing rows. None locks a user's table or
@@ -21,6 +22,8 @@ final class SourceSchema {
     static final int NOT_INSTALLED = 0;
 
     private static final int OLDEST_MIGRATABLE_VERSION = 3;
+    private static final String SEPARATOR = "\n;\n";
+    private static final String DUPLICATE_SCHEMA = "42P06";
     private static final List<String> SCRIPT_NAMES = List.of(
             "create-tables.sql",
             "create-trigger-functions.sql",
@@ -49,40 +52,59 @@ final class SourceSchema {
         if (readVersion(connection) == VERSION) {
             return;
         }
-        List<String> scripts = new ArrayList<>(List.of("SET LOCAL lock_timeout = '200ms'"));
+        List<String> scripts = new ArrayList<>();
         if (!Installation.hasSchema(connection)) {
+            requireCreatePrivilege(connection);
             scripts.add("CREATE SCHEMA slicerelay");
         }
         SCRIPT_NAMES.forEach(name -> scripts.add(getScript(name)));
         scripts.addAll(extraScripts);
+        scripts.add(getScript("update-trigger-privileges.sql"));
         scripts.add(getScript("mark-objects.sql"));
         scripts.add(String.format(Locale.ROOT, getScript("store-format-version.sql"), VERSION));
-        Retries.retryConflicts(lockRetryTimeout, _ -> {
-            runTransaction(connection, scripts);
-            return true;
-        });
+        runTransaction(connection, scripts, lockRetryTimeout);
+    }
+
+    /** Makes the role that owns the tables {@code tableIds} the schema's owner, in place of one of its members. */
+    static void transferSchema(Connection connection, long[] tableIds, Duration lockRetryTimeout) throws SQLException {
+        String script = String.format(Locale.ROOT, getScript("transfer-schema.sql"), Arrays.toString(tableIds));
+        runTransaction(connection, List.of(script), lockRetryTimeout);
+    }
+
+    static void dropSchema(Connection connection, Duration lockRetryTimeout) throws SQLException {
+        runTransaction(connection, List.of("DROP SCHEMA slicerelay CASCADE"), lockRetryTimeout);
+    }
+
+    private static void requireCreatePrivilege(Connection connection) throws SQLException {
+        if (!Sql.queryOneRow(connection, getScript("has-create-privilege.sql"), row -> row.getBoolean(1))) {
+            throw new ConfigurationException(
+                    "this role cannot create the schema slicerelay; GRANT CREATE ON DATABASE to it");
+        }
     }
 
     /** Sends COMMIT with the statements, so that a paused client holds no lock. */
-    private static void runTransaction(Connection connection, List<String> scripts) throws SQLException {
-        try {
-            Sql.executeScript(connection, "BEGIN;\n" + String.join("\n;\n", scripts) + "\n;\nCOMMIT");
-        } catch (SQLException e) {
-            if (!connection.isClosed()) {
-                Sql.executeScript(connection, "ROLLBACK");
-            }
-            switch (String.valueOf(e.getSQLState())) {
-                case "42501" ->
-                    throw new ConfigurationException(
-                            "this role cannot create the schema slicerelay; GRANT CREATE ON DATABASE to it ("
-                                    + e.getMessage() + ")",
-                            e);
-                case "42P06" ->
+    private static void runTransaction(Connection connection, List<String> scripts, Duration lockRetryTimeout)
+            throws SQLException {
+        String transaction =
+                String.join(SEPARATOR, getScript("begin-schema-change.sql"), String.join(SEPARATOR, scripts), "COMMIT");
+        Retries.retryConflicts(lockRetryTimeout, _ -> {
+            try {
+                Sql.executeScript(connection, transaction);
+                return true;
+            } catch (SQLException e) {
+                if (!connection.isClosed()) {
+                    Sql.executeScript(connection, "ROLLBACK");
+                }
+                if (DUPLICATE_SCHEMA.equals(e.getSQLState())) {
                     throw new ConfigurationException(
                             "the source has a schema named slicerelay that init did not create; rename or drop it", e);
-                default -> throw e;
+                }
+                if (Retries.isConflict(e) && !Retries.isContention(e)) {
+                    throw new ConfigurationException("cannot change the schema slicerelay: " + e.getMessage(), e);
+                }
+                throw e;
             }
-        }
+        });
     }
 
     private static String getScript(String name) {

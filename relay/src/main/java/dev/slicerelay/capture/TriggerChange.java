@@ -45,7 +45,8 @@ final class TriggerChange {
 
     enum Operation {
         CREATE("create-trigger.sql"),
-        DROP("drop-trigger.sql");
+        DROP("drop-trigger.sql"),
+        DROP_DUPLICATES("drop-duplicate-triggers.sql");
 
         private final String sql;
 
@@ -129,7 +130,7 @@ final class TriggerChange {
                 READ_LOCK_HOLDERS,
                 row -> new LockHolder(row.getString(1), row.getInt(2)),
                 tableName,
-                operation == Operation.DROP));
+                operation != Operation.CREATE));
     }
 
     private long getElapsedMillis() {

@@ -69,6 +69,18 @@ final class Triggers {
         }
     }
 
+    /** Corrects what a restore or a change of owner leaves: a second trigger on a table, and the functions' privileges. */
+    void normalizeTriggers() throws SQLException {
+        Sql.executeUpdate(connection, Sql.getResource(Triggers.class, "update-trigger-privileges.sql"));
+        for (String tableName : Sql.queryRows(
+                connection, Sql.getResource(Triggers.class, "read-duplicate-triggers.sql"), row -> row.getString(1))) {
+            TriggerChange change = new TriggerChange(connection, TriggerChange.Operation.DROP_DUPLICATES, tableName);
+            if (!change.applyChange(limit.withTimeout(OPTIONAL_DROP_TIMEOUT))) {
+                LOG.info("Table {} has a second capture trigger but is in use; run init later to remove it", tableName);
+            }
+        }
+    }
+
     private void changeTriggers(TriggerChange.Operation operation, List<String> tableNames) throws SQLException {
         for (String tableName : tableNames) {
             TriggerChange change = new TriggerChange(connection, operation, tableName);

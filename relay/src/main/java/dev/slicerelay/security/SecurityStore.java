@@ -50,16 +50,6 @@ public final class SecurityStore {
         }
     }
 
-    /** Returns the members of {@code pg_read_all_data} from which the secrets are hidden, and whose pg_dump needs an option. */
-    public List<String> listRestrictedReaders() throws SQLException {
-        try (Connection connection = source.getConnection()) {
-            return Sql.queryRows(
-                    connection,
-                    Sql.getResource(SecurityStore.class, "read-restricted-readers.sql"),
-                    row -> row.getString(1));
-        }
-    }
-
     /** Generates a new certificate and key, and returns the fingerprint. Each office pins it when next connected. */
     public String rotateCertificate() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();

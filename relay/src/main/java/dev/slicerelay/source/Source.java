@@ -2,6 +2,7 @@ package dev.slicerelay.source;
 
 import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.io.KeepAliveSocketFactory;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,12 +24,18 @@ public final class Source implements AutoCloseable {
 
     private final PostgresUrl url;
     private final Properties properties;
+    private final boolean readOnly;
     private final HikariDataSource pool = new HikariDataSource();
     private volatile boolean connectedOnce;
 
-    private Source(PostgresUrl url) {
+    private Source(PostgresUrl url, boolean readOnly) {
         this.url = url;
+        this.readOnly = readOnly;
         properties = url.properties();
+        if (readOnly) {
+            // A named statement would outlive the transaction.
+            properties.setProperty("prepareThreshold", "0");
+        }
         properties.putIfAbsent("ApplicationName", "slicerelay");
         KeepAliveSocketFactory.configureDriver(properties);
         properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
@@ -46,12 +53,20 @@ public final class Source implements AutoCloseable {
 
     /** Parses {@code url}, a libpq URI or a JDBC URL, without connecting. */
     public static Source open(String url) {
-        return new Source(PostgresUrl.parse(url));
+        return new Source(PostgresUrl.parse(url), false);
+    }
+
+    /**
+     * As {@link #open}, but each connection is one read-only transaction, which the caller must not commit. Its settings
+     * end with it, so this source also works through a transaction-mode pooler.
+     */
+    public static Source openReadOnly(String url) {
+        return new Source(PostgresUrl.parse(url), true);
     }
 
     /** Borrows a pooled connection for short work. The caller must not change session settings. */
     public Connection getConnection() throws SQLException {
-        if (!connectedOnce) {
+        if (readOnly || !connectedOnce) {
             // The pool retries until its timeout, whereas a wrong address or password must fail immediately.
             return openConnection();
         }
@@ -71,10 +86,19 @@ public final class Source implements AutoCloseable {
             throw createConnectionError(e);
         }
         try {
+            if (readOnly) {
+                connection.setAutoCommit(false);
+                Sql.executeScript(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+            } else if (!connectedOnce) {
+                SessionProbe.requireOwnSession(connection, url.jdbcUrl(), properties);
+            }
             Sql.executeScript(connection, SESSION_SETTINGS);
         } catch (SQLException e) {
             connection.close();
             throw createConnectionError(e);
+        } catch (ConfigurationException e) {
+            connection.close();
+            throw e;
         }
         connectedOnce = true;
         return connection;

@@ -102,9 +102,10 @@ BEGIN
     WHERE empty_segment <> active_segment
         AND clock_timestamp() NOT BETWEEN rotated_at AND rotated_at + minimum_age
         AND pg_relation_size('slicerelay.journal_' || active_segment) > 0;
-    IF FOUND THEN
-        PERFORM slicerelay.define_trigger_functions(empty_segment);
-    END IF;
+    -- This also corrects a sequence that logical replication has not copied.
+    PERFORM setval('slicerelay.active_segment', active_segment) FROM (
+        SELECT active_segment FROM slicerelay.journal_state
+        WHERE active_segment IS DISTINCT FROM pg_sequence_last_value('slicerelay.active_segment') FOR UPDATE) outdated;
 END $$;
 
 -- Adds the sizes of single columns, because the size of a whole row would fetch its values from the TOAST table.

@@ -53,6 +53,11 @@ CREATE TABLE IF NOT EXISTS slicerelay.journal_state (
 );
 INSERT INTO slicerelay.journal_state DEFAULT VALUES ON CONFLICT DO NOTHING;
 
+-- The writers' copy of active_segment. Reading a sequence needs no snapshot, and setting one is no DDL, so a rotation fires
+-- no event trigger and changes no schema dump. Any value is safe, because relays read all segments.
+CREATE SEQUENCE IF NOT EXISTS slicerelay.active_segment MINVALUE 0;
+SELECT setval('slicerelay.active_segment', active_segment) FROM slicerelay.journal_state;
+
 -- The lower bound skips the deleted horizons that an open transaction keeps in the index.
 CREATE OR REPLACE VIEW slicerelay.oldest_horizon AS
     SELECT *, xmin AS inserted_by FROM slicerelay.horizon
@@ -106,7 +111,7 @@ BEGIN
     FOR role_name IN
         SELECT DISTINCT CASE a.grantee WHEN 0 THEN 'PUBLIC' ELSE a.grantee::regrole::text END
         FROM pg_namespace n, aclexplode(n.nspacl) a
-        WHERE n.nspname = 'slicerelay' AND a.grantee <> n.nspowner
+        WHERE n.nspname = 'slicerelay' AND a.grantee <> n.nspowner AND n.xmin = pg_current_xact_id()::xid
     LOOP
         EXECUTE 'REVOKE ALL ON SCHEMA slicerelay FROM ' || role_name;
     END LOOP;

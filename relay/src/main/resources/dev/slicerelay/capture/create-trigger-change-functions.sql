@@ -32,6 +32,45 @@ BEGIN
     PERFORM slicerelay.lock_relation(id, lock_mode, deadline) FROM slicerelay.list_relations(root) id;
 END $$;
 
+-- Users' event triggers may depend on the database's search path, so statement must qualify its names. A commit that waited
+-- for a standby would keep the statement's locks; the next horizon waits instead.
+CREATE OR REPLACE FUNCTION slicerelay.execute_ddl(statement text) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SET LOCAL synchronous_commit = local;
+    SET LOCAL search_path TO DEFAULT;
+    EXECUTE statement;
+END $$;
+
+-- A role that may execute a trigger function can attach it to its own table, and so write to the journal. Only the owners
+-- of captured partitioned tables need that privilege, because creating a partition clones the trigger.
+CREATE OR REPLACE FUNCTION slicerelay.update_trigger_privileges() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    statement text;
+BEGIN
+    -- Of two concurrent grants on one function, one would fail.
+    PERFORM pg_advisory_xact_lock(hashtextextended('slicerelay trigger privileges', 0));
+    FOR statement IN
+        WITH trigger_function AS (
+            SELECT oid AS id, proowner, coalesce(proacl, acldefault('f', proowner)) AS acl FROM pg_proc
+            WHERE pronamespace = 'slicerelay'::regnamespace AND proname IN ('capture_1', 'capture_2', 'capture_3')
+        ), granted AS (
+            SELECT DISTINCT id, grantee FROM trigger_function, aclexplode(acl) WHERE grantee <> proowner
+        ), required AS (
+            SELECT DISTINCT id, relowner AS grantee
+            FROM trigger_function, slicerelay.capture_trigger JOIN pg_class c ON c.oid = relation
+            WHERE relkind = 'p' AND relowner <> proowner AND (pg_has_role(proowner, relowner, 'USAGE')
+                OR relation = ANY ((SELECT relations FROM slicerelay.catalog_state ORDER BY first_horizon DESC LIMIT 1)::oid[]))
+        )
+        SELECT format(
+            CASE WHEN granted.id IS NULL THEN 'GRANT EXECUTE ON FUNCTION %s TO %s' ELSE 'REVOKE ALL ON FUNCTION %s FROM %s CASCADE' END,
+            id::regprocedure, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM granted FULL JOIN required USING (id, grantee) WHERE granted.id IS NULL OR required.id IS NULL
+    LOOP
+        PERFORM slicerelay.execute_ddl(statement);
+    END LOOP;
+END $$;
+
 -- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
 CREATE OR REPLACE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -45,20 +84,31 @@ BEGIN
     IF slicerelay.is_captured(root) THEN
         RETURN;
     END IF;
-    SELECT coalesce(min(name), 'slicerelay_capture_' || root::oid) INTO trigger_name
-    FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay';
-    EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
-        FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root));
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name);
+    FOR trigger_name IN
+        SELECT unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
+        FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay'
+        UNION SELECT name FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned
+    LOOP
+        PERFORM slicerelay.execute_ddl(format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
+            FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root)));
+        PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name));
+    END LOOP;
+    PERFORM slicerelay.update_trigger_privileges();
 END $$;
 
-CREATE OR REPLACE FUNCTION slicerelay.drop_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
+-- Drops a table's triggers, except for the kept_count newest. A restore that has just created one goes on to enable it by name.
+DROP FUNCTION IF EXISTS slicerelay.drop_trigger(regclass, integer);
+CREATE OR REPLACE FUNCTION slicerelay.drop_triggers(root regclass, timeout_millis integer, kept_count integer) RETURNS void
+LANGUAGE plpgsql AS $$
 DECLARE
     trigger_name text;
 BEGIN
     PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_relations(root) id;
     PERFORM slicerelay.lock_table(root, 'ACCESS EXCLUSIVE', timeout_millis);
-    FOR trigger_name IN SELECT name FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned LOOP
-        EXECUTE format('DROP TRIGGER %I ON %s', trigger_name, root);
+    FOR trigger_name IN
+        SELECT name FROM slicerelay.capture_trigger JOIN pg_trigger t ON tgrelid = relation AND tgname = name
+        WHERE relation = root AND NOT cloned ORDER BY t.oid DESC OFFSET kept_count
+    LOOP
+        PERFORM slicerelay.execute_ddl(format('DROP TRIGGER %I ON %s', trigger_name, root));
     END LOOP;
 END $$;

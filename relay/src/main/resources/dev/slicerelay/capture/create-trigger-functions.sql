@@ -26,9 +26,9 @@ BEGIN
     USING relation, old_image, new_image, part_stripe;
 END $$;
 
--- The segment's name is part of the function bodies, so a writer performs no look-up. Replacing a function takes no
--- lock that a writer needs. The bodies name no column and qualify every name, and record_out bypasses user-defined casts.
-CREATE OR REPLACE FUNCTION slicerelay.define_trigger_functions(segment integer) RETURNS void LANGUAGE plpgsql AS $$
+-- The trigger functions. Their bodies name no column and qualify every name, and record_out bypasses user-defined casts.
+DROP FUNCTION IF EXISTS slicerelay.define_trigger_functions;
+DO $$
 DECLARE
     template text := 'CREATE OR REPLACE FUNCTION slicerelay.%I() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L';
     all_settings text := $sql$SET DateStyle = ISO SET extra_float_digits = 3 SET TimeZone = 'UTC'
@@ -40,6 +40,8 @@ DECLARE
         DECLARE
             old_image pg_catalog.text;
             new_image pg_catalog.text;
+            segment pg_catalog.int4 := pg_catalog.int8and(
+                coalesce(pg_catalog.pg_sequence_last_value('slicerelay.active_segment'), 0), 3);
         BEGIN
             BEGIN
                 %%s
@@ -48,13 +50,15 @@ DECLARE
                 new_image := NULL;
             END;
             IF greatest(pg_catalog.octet_length(old_image), pg_catalog.octet_length(new_image)) OPERATOR(pg_catalog.>) 3900 THEN
-                PERFORM slicerelay.append_large_record(%1$s, TG_RELID, old_image, new_image);
-                RETURN NULL;
+                PERFORM slicerelay.append_large_record(segment, TG_RELID, old_image, new_image);
+            ELSIF pg_catalog.int4eq(segment, 0) THEN INSERT INTO slicerelay.journal_0 %1$s;
+            ELSIF pg_catalog.int4eq(segment, 1) THEN INSERT INTO slicerelay.journal_1 %1$s;
+            ELSIF pg_catalog.int4eq(segment, 2) THEN INSERT INTO slicerelay.journal_2 %1$s;
+            ELSE INSERT INTO slicerelay.journal_3 %1$s;
             END IF;
-            INSERT INTO slicerelay.journal_%1$s VALUES (
-                pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID, old_image, new_image);
             RETURN NULL;
-        END $sql$, segment);
+        END $sql$,
+        'VALUES (pg_catalog.int8mod(pg_catalog.txid_current(), 16), pg_catalog.pg_current_xact_id(), TG_RELID, old_image, new_image)');
     format_images text := $sql$
         old_image := pg_catalog.textin(pg_catalog.record_out(OLD));
         new_image := pg_catalog.textin(pg_catalog.record_out(NEW));$sql$;
@@ -88,10 +92,6 @@ BEGIN
             IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
         END;$sql$));
 END $$;
-SELECT slicerelay.define_trigger_functions(active_segment) FROM slicerelay.journal_state;
-
--- Creating a partition clones the trigger, which needs this privilege. Without USAGE on the schema it allows nothing else.
-GRANT EXECUTE ON FUNCTION slicerelay.capture_1, slicerelay.capture_2, slicerelay.capture_3 TO PUBLIC;
 
 CREATE OR REPLACE VIEW slicerelay.capture_trigger AS
     SELECT t.tgrelid AS relation, t.tgname AS name, right(p.proname, 1)::integer AS level, t.tgenabled = 'A' AS enabled,
@@ -139,6 +139,7 @@ $$;
 CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT bool_and(EXISTS (
         SELECT FROM slicerelay.capture_trigger
-        WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay'))
+        WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay')
+        AND NOT EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned AND level < required_level))
     FROM slicerelay.list_relations(root) id, slicerelay.get_trigger_level(root) required_level
 $$;

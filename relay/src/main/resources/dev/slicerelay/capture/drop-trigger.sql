@@ -1,1 +1,1 @@
-SELECT slicerelay.drop_trigger(root, ?) FROM to_regclass(?) root WHERE root IS NOT NULL
+SELECT slicerelay.drop_triggers(root, ?, 0) FROM to_regclass(?) root WHERE root IS NOT NULL

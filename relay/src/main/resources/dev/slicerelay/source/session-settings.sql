@@ -27,3 +27,6 @@ SET tcp_keepalives_count = 3;
 SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
 SELECT set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false);
+-- A backend whose client has timed out stops waiting for a lock. A server on Windows cannot check for that.
+SELECT CASE current_setting('dynamic_shared_memory_type') WHEN 'windows' THEN set_config('lock_timeout', '10s', false)
+    ELSE set_config('client_connection_check_interval', '200ms', false) END;

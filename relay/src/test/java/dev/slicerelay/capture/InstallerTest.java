@@ -86,7 +86,7 @@ class InstallerTest {
             assertThat(database.queryLong(OBJECT_COUNT)).isEqualTo(objectCount);
 
             database.execute(
-                    "ALTER TABLE slicerelay.note SET SCHEMA public; DROP VIEW latest; SELECT slicerelay.define_trigger_functions(1)");
+                    "ALTER TABLE slicerelay.note SET SCHEMA public; DROP VIEW latest; INSERT INTO tax VALUES (2); SELECT slicerelay.rotate_journal('0')");
 
             assertThat(new Installer(source).uninstall()).isTrue();
         }

@@ -3,6 +3,7 @@ package dev.slicerelay.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.admin.StatePublisher;
+import dev.slicerelay.capture.DumpRole;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.rules.RulesFile;
@@ -43,7 +44,8 @@ class ReadAllDataTest {
             new TokenStore(source)
                     .createAllTokens(
                             Installation.readDefinition(source).schema().getTable(0));
-            assertThat(store.listRestrictedReaders()).containsExactly("read_all_analyst");
+            assertThat(new Installer(source).listAffectedDumpRoles())
+                    .containsExactly(new DumpRole("read_all_analyst", false, true));
         }
         owner.execute("ANALYZE");
 

@@ -1,0 +1,1 @@
+SELECT slicerelay.update_trigger_privileges()
