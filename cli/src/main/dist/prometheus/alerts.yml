@@ -1,4 +1,4 @@
-# Example rules. docs/operations.md says what to do about each alert.
+# Example rules. docs/monitoring.md says what to do about each alert.
 # Every relay exports the metrics of the whole fleet, so the rules aggregate over instances.
 groups:
   - name: slicerelay
@@ -34,11 +34,26 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Office {{ $labels.office }} cannot apply its deliveries"}
+      - alert: SlicerelayOfficeDuplicated
+        expr: max by (office) (slicerelay_office_state{state="duplicated"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Several processes use the id of office {{ $labels.office }}"}
       - alert: SlicerelayRowsParked
         expr: max by (office) (slicerelay_office_exception_rows{state="parked"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Office {{ $labels.office }} refuses {{ $value }} rows"}
+      - alert: SlicerelayRowsHeld
+        expr: max by (office) (slicerelay_office_exception_rows{state="held"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} rows wait for a parent at office {{ $labels.office }}"}
+      - alert: SlicerelayRowsRetained
+        expr: max by (office) (slicerelay_office_exception_rows{state="retained"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Office {{ $labels.office }} keeps {{ $value }} rows that have left its slice"}
       - alert: SlicerelayRowsRepaired
         expr: max by (office) (increase(slicerelay_office_repaired_rows[1h])) > 0
         labels: {severity: info}
@@ -52,3 +67,18 @@ groups:
         expr: max(slicerelay_oldest_transaction_seconds) > 3600
         labels: {severity: warning}
         annotations: {summary: "A source transaction has been open for {{ $value | humanizeDuration }}"}
+      - alert: SlicerelayTableAwaitsInit
+        expr: max(slicerelay_warnings{kind="table_awaits_init"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} referenced tables reach no office until slicerelay init is run"}
+      - alert: SlicerelayStatusWarning
+        expr: max by (kind) (slicerelay_warnings{kind!~"table_awaits_init|numeric_blob"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "slicerelay status shows a warning of the kind {{ $labels.kind }}"}
+      - alert: SlicerelayNumericBlob
+        expr: max(slicerelay_warnings{kind="numeric_blob"}) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations: {summary: "SQLite offices store numeric values as BLOBs; slicerelay status names the columns"}

@@ -1,22 +1,45 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.FleetSummary;
+import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayStatus;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = {"Show the journal, the relays and each office, worst first.", "Works with every relay down."},
-        footer = {"  slicerelay status", "  slicerelay status --json | jq '.offices[] | select(.parkedCount > 0)'"})
+        description = {
+            "Show a summary, then the journal, the relays and each office, worst first.",
+            "Works with every relay down."
+        },
+        footer = {
+            "  slicerelay status",
+            "  slicerelay status --state failing --state disconnected",
+            "  slicerelay status --json | jq '.offices[] | select(.parkedCount > 0)'"
+        })
 final class StatusCommand extends SourceCommand {
+    @Option(names = "--office", paramLabel = "ID", description = "List only this office. Repeatable.")
+    private List<String> officeIds = new ArrayList<>();
+
+    @Option(
+            names = "--state",
+            paramLabel = "STATE",
+            description = "List only the offices in this state, such as failing or catching_up. Repeatable.")
+    private List<String> stateNames = new ArrayList<>();
+
     @Override
     Source openSource(String url) {
         return Source.openReadOnly(url);
@@ -24,10 +47,16 @@ final class StatusCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException {
-        FleetStatus fleet = FleetStatus.read(source);
+        List<OfficeStatus.State> states =
+                stateNames.stream().map(StatusCommand::parseState).toList();
+        List<String> selectedIds = officeIds.isEmpty() ? officeIds : OfficeIds.resolveIds(source, officeIds);
+        FleetStatus fleet = FleetStatus.read(source)
+                .filterOffices(office -> (selectedIds.isEmpty() || selectedIds.contains(office.office()))
+                        && (states.isEmpty() || states.contains(office.state())));
         printResult(
                 fleet,
                 Stream.of(
+                                formatSummary(fleet.summary()),
                                 String.join("\n", fleet.problems()),
                                 Formats.formatWarnings(fleet.warnings()),
                                 formatCapture(fleet.source()),
@@ -37,6 +66,31 @@ final class StatusCommand extends SourceCommand {
                         .map(String::stripTrailing)
                         .collect(Collectors.joining("\n\n")));
         return ExitCode.OK;
+    }
+
+    private static OfficeStatus.State parseState(String name) {
+        List<OfficeStatus.State> states = List.of(OfficeStatus.State.values());
+        return states.stream()
+                .filter(state -> Formats.formatConstant(state).equalsIgnoreCase(name.replaceAll("[_-]", " ")))
+                .findFirst()
+                .orElseThrow(() -> new ConfigurationException("invalid --state '" + name + "': expected one of "
+                        + Formats.formatList(
+                                states.stream().map(Formats::formatConstant).toList())));
+    }
+
+    private static String formatSummary(FleetSummary summary) {
+        return "Offices: " + formatStateCounts(summary.officeCounts())
+                + "\nRelays: " + formatStateCounts(summary.relayCounts())
+                + "\nWorst lag: " + Formats.formatMillis(summary.worstLagMillis())
+                + "\nRows: " + Formats.formatNumber(summary.parkedCount()) + " parked, "
+                + Formats.formatNumber(summary.heldCount()) + " held, "
+                + Formats.formatNumber(summary.retainedCount()) + " retained";
+    }
+
+    private static String formatStateCounts(Map<? extends Enum<?>, Long> counts) {
+        StringJoiner text = new StringJoiner(", ").setEmptyValue("none");
+        counts.forEach((state, count) -> text.add(Formats.formatNumber(count) + " " + Formats.formatConstant(state)));
+        return text.toString();
     }
 
     private static String formatCapture(FleetStatus.Capture capture) {
@@ -80,26 +134,29 @@ final class StatusCommand extends SourceCommand {
                     office.connected() ? String.valueOf(office.relay()) : "-",
                     describeOffice(office));
         }
-        return fleet.offices().isEmpty()
-                ? "No office has a token yet. Create one with: slicerelay token create --office ID"
-                : table.toString();
+        if (fleet.summary().officeCounts().isEmpty()) {
+            return "No office has a token yet. Create one with: slicerelay token create --office ID";
+        }
+        return fleet.offices().isEmpty() ? "No office matches." : table.toString();
     }
 
     private static String describeOffice(OfficeStatus office) {
         StringJoiner details = new StringJoiner("; ");
+        if (office.state() == OfficeStatus.State.DUPLICATED) {
+            details.add("several processes use this office id");
+        }
         if (office.silenceMillis() > 0) {
             details.add("silent for " + Formats.formatMillis(office.silenceMillis()));
         }
-        if (office.expectedRowCount() > 0
-                && (office.state() != OfficeStatus.State.LIVE || office.lagMillis() >= 1000)) {
+        if (office.expectedRowCount() > 0 && office.state() != OfficeStatus.State.LIVE) {
             details.add("sent " + Formats.formatNumber(office.sentRowCount()) + " of "
-                    + Formats.formatCount(office.expectedRowCount(), "row"));
+                    + Formats.formatCount(office.expectedRowCount(), "row") + ", none applied yet");
         }
         if (office.repairedRowCount() > 0) {
             details.add("repaired " + Formats.formatCount(office.repairedRowCount(), "row"));
         }
         if (!office.error().isEmpty()) {
-            details.add(office.error());
+            details.add((office.running() ? "" : "last error: ") + office.error());
         }
         return details.toString();
     }

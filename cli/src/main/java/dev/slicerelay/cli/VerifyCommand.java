@@ -4,16 +4,19 @@ import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.KeyText;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
+import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -22,17 +25,19 @@ import picocli.CommandLine.Option;
         name = "verify",
         description = {
             "Compare what offices really hold with their slices at the source.",
-            "Exits with 1 if a difference remains or an office could not be compared."
+            "Exits with 1 if a difference remains, a foreign key is unmet, or an office could not be compared."
         },
         footer = {"  slicerelay verify", "  slicerelay verify --office 7 --repair"})
 final class VerifyCommand extends SourceCommand {
     /** Each comparison evaluates a slice at the source, so this limits the load on it. */
     private static final int CONCURRENT_OFFICE_COUNT = 4;
 
+    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(20);
+
     @Option(
             names = "--office",
             paramLabel = "ID",
-            description = "An office to verify. Repeatable. Default: all connected offices.")
+            description = "An office to verify. Repeatable. Default: all running offices.")
     private List<String> officeIds = new ArrayList<>();
 
     @Option(names = "--repair", description = "Wait until the rows that differ are corrected, and then exit with 0.")
@@ -54,7 +59,15 @@ final class VerifyCommand extends SourceCommand {
             long exceptionCount,
             long differenceCount,
             List<RowDifference> differences,
-            String error) {}
+            String error) {
+        static OfficeResult ofFailure(String officeId, String error) {
+            return new OfficeResult(officeId, Outcome.FAILED, 0, 0, 0, List.of(), error);
+        }
+
+        boolean matchesSlice() {
+            return result == Outcome.EXACT || result == Outcome.REPAIRED;
+        }
+    }
 
     private record Result(boolean exact, List<OfficeResult> offices, List<String> skipped, List<Warning> warnings) {}
 
@@ -64,20 +77,20 @@ final class VerifyCommand extends SourceCommand {
         RelayCommands relays = new RelayCommands(source, fleet);
         List<String> selectedIds =
                 officeIds.isEmpty() ? listOffices(fleet, true) : OfficeIds.resolveIds(source, officeIds);
-        List<OfficeResult> results = new ArrayList<>();
+        List<OfficeResult> compared = new ArrayList<>();
+        List<OfficeResult> results;
         try (Progress progress = startProgress("Verifying " + Formats.formatCount(selectedIds.size(), "office"))) {
             selectedIds.stream()
                     .gather(Gatherers.mapConcurrent(CONCURRENT_OFFICE_COUNT, id -> verifyOffice(relays, fleet, id)))
                     .forEachOrdered(result -> {
-                        results.add(result);
-                        progress.setActivity("Verified " + results.size() + " of " + selectedIds.size() + " offices");
+                        compared.add(result);
+                        progress.setActivity("Verified " + compared.size() + " of " + selectedIds.size() + " offices");
                     });
+            results = failOutdatedOffices(source, compared);
         }
-        List<Warning> warnings = fleet.listWarnings(Warning.Kind.TABLE_AWAITS_INIT);
-        boolean exact = !results.isEmpty()
-                && warnings.isEmpty()
-                && results.stream()
-                        .allMatch(office -> office.result() == Outcome.EXACT || office.result() == Outcome.REPAIRED);
+        List<Warning> warnings = listUnmetForeignKeys(FleetStatus.read(source), selectedIds);
+        boolean exact =
+                !results.isEmpty() && warnings.isEmpty() && results.stream().allMatch(OfficeResult::matchesSlice);
         List<String> skipped = officeIds.isEmpty() ? listOffices(fleet, false) : List.of();
         printResult(
                 new Result(exact, results, skipped, warnings),
@@ -89,9 +102,39 @@ final class VerifyCommand extends SourceCommand {
         return exact ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private static List<String> listOffices(FleetStatus fleet, boolean connected) {
+    /** An office is compared at its own position, which can match its slice although it cannot apply later changes. */
+    private static List<OfficeResult> failOutdatedOffices(Source source, List<OfficeResult> results)
+            throws SQLException, InterruptedException {
+        List<String> matchingIds = results.stream()
+                .filter(OfficeResult::matchesSlice)
+                .map(OfficeResult::office)
+                .toList();
+        if (matchingIds.isEmpty()) {
+            return results;
+        }
+        List<String> pendingIds = OfficeWaiter.waitForOffices(source, matchingIds, APPLY_TIMEOUT, _ -> {})
+                .pending();
+        String error = "it has not applied the latest changes within " + APPLY_TIMEOUT.toSeconds()
+                + " s; 'slicerelay status' shows its state";
+        return results.stream()
+                .map(result ->
+                        pendingIds.contains(result.office()) ? OfficeResult.ofFailure(result.office(), error) : result)
+                .toList();
+    }
+
+    private static List<Warning> listUnmetForeignKeys(FleetStatus fleet, List<String> officeIds) {
+        Stream<Warning> officeWarnings = fleet.offices().stream()
+                .filter(office -> officeIds.contains(office.office()))
+                .flatMap(office -> office.warnings().stream()
+                        .filter(warning -> warning.kind() == Warning.Kind.FOREIGN_KEY_UNMET)
+                        .map(warning -> warning.withReporter("Office " + office.office())));
+        return Stream.concat(fleet.listWarnings(Warning.Kind.TABLE_AWAITS_INIT).stream(), officeWarnings)
+                .toList();
+    }
+
+    private static List<String> listOffices(FleetStatus fleet, boolean running) {
         return fleet.offices().stream()
-                .filter(office -> office.connected() == connected && office.state() != OfficeStatus.State.REVOKED)
+                .filter(office -> office.running() == running && office.state() != OfficeStatus.State.REVOKED)
                 .map(OfficeStatus::office)
                 .toList();
     }
@@ -114,7 +157,7 @@ final class VerifyCommand extends SourceCommand {
                             .toList(),
                     "");
         } catch (IOException e) {
-            return new OfficeResult(officeId, Outcome.FAILED, 0, 0, 0, List.of(), String.valueOf(e.getMessage()));
+            return OfficeResult.ofFailure(officeId, String.valueOf(e.getMessage()));
         }
     }
 

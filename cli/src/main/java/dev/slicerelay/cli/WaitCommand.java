@@ -22,7 +22,7 @@ final class WaitCommand extends SourceCommand {
     @Option(
             names = "--office",
             paramLabel = "ID",
-            description = "An office to wait for, connected or not. Repeatable. Default: all connected offices.")
+            description = "An office to wait for, connected or not. Repeatable. Default: all running offices.")
     private List<String> officeIds = new ArrayList<>();
 
     @Option(

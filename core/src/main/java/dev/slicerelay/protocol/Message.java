@@ -24,6 +24,7 @@ public sealed interface Message {
      * @param schemaHash {@link SchemaCodec#hashSchema} of the office's stored schema, or 0
      * @param transferId the delivery that the office has partly spooled, else its last inspection since its last commit, or 0
      * @param spooledChunkCount the number of chunks of that delivery in the spool
+     * @param processId differs between two runs of an office, or is 0
      */
     record Hello(
             String officeId,
@@ -31,8 +32,42 @@ public sealed interface Message {
             OfficeReport report,
             long schemaHash,
             long transferId,
-            int spooledChunkCount)
-            implements Message {}
+            int spooledChunkCount,
+            long processId,
+            Availability availability)
+            implements Message {
+        /** Whether the office can receive deliveries. If not, the relay publishes the report's error and rejects it. */
+        public enum Availability {
+            AVAILABLE,
+            DATABASE_UNAVAILABLE,
+            /** The message had an older protocol version. */
+            NEEDS_UPGRADE
+        }
+
+        /** Creates the message of an available office without a process id. */
+        public Hello(
+                String officeId,
+                byte[] secret,
+                OfficeReport report,
+                long schemaHash,
+                long transferId,
+                int spooledChunkCount) {
+            this(officeId, secret, report, schemaHash, transferId, spooledChunkCount, 0, Availability.AVAILABLE);
+        }
+
+        /** Creates the message of an office whose position and counts are unknown. */
+        public static Hello ofUnavailable(String officeId, byte[] secret, Availability availability, String error) {
+            return new Hello(
+                    officeId,
+                    secret,
+                    new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, error),
+                    0,
+                    0,
+                    0,
+                    0,
+                    availability);
+        }
+    }
 
     /** Asks whether a relay has been ready for the last {@code minReadyMillis}. It answers {@link Heartbeat} and closes. */
     record Probe(int minReadyMillis) implements Message {}

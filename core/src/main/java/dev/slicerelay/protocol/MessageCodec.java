@@ -56,7 +56,9 @@ public final class MessageCodec {
                         m.report(),
                         m.schemaHash(),
                         m.transferId(),
-                        m.spooledChunkCount());
+                        m.spooledChunkCount(),
+                        m.processId(),
+                        m.availability());
             case Probe m -> writeFields(output, 2, Message.VERSION, m.minReadyMillis());
             case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
             case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
@@ -112,7 +114,10 @@ public final class MessageCodec {
         ByteReader input = new ByteReader(body);
         int type = input.readByte();
         if (type >= 1 && type <= 3) {
-            checkVersion(input.readVarint());
+            long version = input.readVarint();
+            if (version != Message.VERSION) {
+                return readOtherVersion(type, version, input);
+            }
         }
         Message message = readMessage(type, input);
         if (input.hasRemaining()) {
@@ -130,7 +135,9 @@ public final class MessageCodec {
                         readReport(input),
                         input.readVarint(),
                         input.readVarint(),
-                        readCount(input));
+                        readCount(input),
+                        input.readVarint(),
+                        input.readEnum(Hello.Availability.values()));
             case 2 -> new Probe(readCount(input));
             case 3 -> new AdminRequest(input.readBytes(), input.readString());
             case 4 -> new AdminResponse(input.readString(), input.readBoolean());
@@ -224,11 +231,17 @@ public final class MessageCodec {
         }
     }
 
-    private static void checkVersion(long version) {
-        if (version != Message.VERSION) {
-            throw new MalformedDataException(
-                    "protocol version " + version + " is not supported, expected " + Message.VERSION);
+    /** Every version's Hello starts with the office id and the secret, so an outdated office can be authenticated. */
+    private static Hello readOtherVersion(int type, long version, ByteReader input) {
+        String error = "protocol version " + version + " is not supported, expected " + Message.VERSION;
+        if (type != 1 || version > Message.VERSION) {
+            throw new MalformedDataException(error);
         }
+        return Hello.ofUnavailable(
+                input.readString(),
+                input.readBytes(),
+                Hello.Availability.NEEDS_UPGRADE,
+                error + "; upgrade slicerelay at this office, which keeps its rows until then");
     }
 
     private static int readCount(ByteReader input) {

@@ -45,6 +45,11 @@ public record OfficeReport(
                 List.of());
     }
 
+    public OfficeReport withoutWarnings() {
+        return new OfficeReport(
+                position, rowCount, parkedCount, heldCount, retainedCount, exceptionTables, auditRequested, error);
+    }
+
     public long countExceptions() {
         return parkedCount + heldCount + retainedCount;
     }

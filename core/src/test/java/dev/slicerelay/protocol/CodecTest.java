@@ -13,6 +13,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.model.Warning;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -126,7 +127,15 @@ class CodecTest {
     private static List<Message> generateMessages(Random random) {
         Position position = new Position(generateLong(random), generateLong(random), generateLong(random));
         OfficeReport report = new OfficeReport(
-                position, generateLong(random), 2, 3, 4, List.of(0, 200), random.nextBoolean(), "disk full");
+                position,
+                generateLong(random),
+                2,
+                3,
+                4,
+                List.of(0, 200),
+                random.nextBoolean(),
+                "disk full",
+                List.of(new Warning(Warning.Kind.NUMERIC_BLOB, "text")));
         ExceptionEntry entry = new ExceptionEntry(
                 "price",
                 List.of("1", "é"),
@@ -139,7 +148,14 @@ class CodecTest {
                 random.nextBoolean());
         return List.of(
                 new Message.Hello(
-                        "Zürich 1", generateBytes(random), report, generateLong(random), generateLong(random), 7),
+                        "Zürich 1",
+                        generateBytes(random),
+                        report,
+                        generateLong(random),
+                        generateLong(random),
+                        7,
+                        generateLong(random),
+                        Message.Hello.Availability.DATABASE_UNAVAILABLE),
                 new Message.Probe(random.nextInt(60_000)),
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),

@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
@@ -84,8 +85,7 @@ final class ConnectionLoop {
         long startMillis = getMonotonicMillis();
         preferRelay(relay);
         try (SocketLink link = new SocketLink(connection.socket())) {
-            session.onConnected(
-                    link, tokenFile.getToken().officeId(), tokenFile.getToken().getSecretBytes());
+            sendHello(connection, link);
             link.startWriter();
             receiveMessages(connection);
             return true;
@@ -111,6 +111,16 @@ final class ConnectionLoop {
             session.onDisconnected();
         }
         return false;
+    }
+
+    private void sendHello(RelayConnection connection, SocketLink link) {
+        Token token = tokenFile.getToken();
+        try {
+            session.onConnected(link, token.officeId(), token.getSecretBytes());
+        } catch (OfficeDatabaseException e) {
+            FailureReporter.reportFailure(connection, token, e);
+            throw e;
+        }
     }
 
     private void handleRejection(Endpoint relay, RejectedException rejection) {

@@ -13,7 +13,9 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.SchemaCodec;
 import dev.slicerelay.protocol.Token;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -39,6 +41,7 @@ public final class OfficeSession implements AutoCloseable {
     private final FailureBackoff backoff = new FailureBackoff();
     private final Environment environment;
     private final Listener listener;
+    private final long processId;
 
     private ConnectionState connection = new Disconnected();
     private long lastMessageMillis;
@@ -51,7 +54,7 @@ public final class OfficeSession implements AutoCloseable {
     /**
      * The clocks and the executor of a session.
      *
-     * @param wallClock only stamps {@link AppliedDelivery}
+     * @param wallClock only stamps {@link AppliedDelivery} and identifies this run of the office
      * @param inspectionExecutor runs tasks one at a time, in order
      * @param applyExecutor runs a blocking task on another thread; if null, only complete deliveries are applied
      */
@@ -80,6 +83,8 @@ public final class OfficeSession implements AutoCloseable {
         inspections = new InspectionManager(database, spool, environment.inspectionExecutor(), this::recordError);
         this.environment = environment;
         this.listener = listener;
+        processId =
+                ChronoUnit.MICROS.between(Instant.EPOCH, environment.wallClock().instant());
         retries = new RetryScheduler(this::retryExceptions, getNowMillis());
     }
 
@@ -87,6 +92,8 @@ public final class OfficeSession implements AutoCloseable {
     public void onConnected(RelayLink link, String officeId, byte[] secret) {
         connection = new AwaitingWelcome(link);
         refreshReport();
+        // Warnings could exceed the size limit of a first frame. They follow the relay's Welcome.
+        report = report.withoutWarnings();
         Schema schema = database.getSchema();
         link.send(new Message.Hello(
                 officeId,
@@ -94,7 +101,9 @@ public final class OfficeSession implements AutoCloseable {
                 report,
                 schema == null ? 0 : SchemaCodec.hashSchema(schema),
                 receiver.findTransferId().orElse(inspections.getLastInspectionId()),
-                receiver.getSpooledChunkCount()));
+                receiver.getSpooledChunkCount(),
+                processId,
+                Message.Hello.Availability.AVAILABLE));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */

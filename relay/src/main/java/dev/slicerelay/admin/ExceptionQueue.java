@@ -33,7 +33,12 @@ final class ExceptionQueue {
     /** The extent of each office's latest list, including queued pages. Guarded by this. */
     private final Map<String, ListExtent> extents = new HashMap<>();
 
-    private final Map<String, Long> storedCounts = new HashMap<>();
+    private final Map<String, StoredList> storedLists = new HashMap<>();
+
+    /** A completely stored list. */
+    record StoredList(int id, long entryCount) {
+        static final StoredList NONE = new StoredList(0, -1);
+    }
 
     private record ListExtent(UUID id, int pageCount, long entryCount, long byteCount) {}
 
@@ -89,9 +94,9 @@ final class ExceptionQueue {
         return pages.isEmpty();
     }
 
-    /** Returns the length of the office's last completely stored list, or -1. */
-    long getStoredCount(String officeId) {
-        return storedCounts.getOrDefault(officeId, -1L);
+    /** Returns the office's last completely stored list, or {@link StoredList#NONE}. */
+    StoredList getStoredList(String officeId) {
+        return storedLists.getOrDefault(officeId, StoredList.NONE);
     }
 
     /** Stores the oldest pages. After a failure they stay queued, and storing one again has no effect. */
@@ -112,7 +117,10 @@ final class ExceptionQueue {
         for (QueuedPage page : batch) {
             pages.remove();
             if (page.last()) {
-                storedCounts.put(page.officeId(), page.extent().entryCount());
+                storedLists.put(
+                        page.officeId(),
+                        new StoredList(
+                                page.extent().id().hashCode(), page.extent().entryCount()));
             }
             page.stored().complete(null);
         }

@@ -9,11 +9,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param offices every office that has a token or has connected, worst first
  */
 public record FleetStatus(
+        FleetSummary summary,
         Capture source,
         List<String> problems,
         List<Warning> warnings,
@@ -54,7 +53,7 @@ public record FleetStatus(
             officeRows = PublishedState.readOffices(connection);
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
-        warnings.addAll(listNodeWarnings(relayRows, officeRows));
+        warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
         List<RelayStatus> relays = relayRows.stream()
                 .map(relay -> RelayStatus.of(
                         relay,
@@ -63,10 +62,8 @@ public record FleetStatus(
                                         office.connected() && relay.address().equals(office.relay()))
                                 .count()))
                 .toList();
-        Map<String, Long> relayLags =
-                relays.stream().collect(Collectors.toMap(RelayStatus::address, RelayStatus::lagMillis));
         List<OfficeStatus> offices = officeRows.stream()
-                .map(row -> OfficeStatus.of(row, status, relayLags.getOrDefault(row.relay(), 0L)))
+                .map(row -> OfficeStatus.of(row, status))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
         SourceStatus.OpenTransaction oldest = status.oldestTransaction();
@@ -79,7 +76,13 @@ public record FleetStatus(
                 oldest == null
                         ? null
                         : new OldestTransaction(oldest.pid(), oldest.age().toMillis()));
-        return new FleetStatus(capture, listProblems(status, relays, offices), warnings, relays, offices);
+        return new FleetStatus(
+                FleetSummary.of(relays, offices),
+                capture,
+                listProblems(status, relays, offices),
+                warnings,
+                relays,
+                offices);
     }
 
     /** As {@link #read}, but first lets the offices that have just disconnected finish moving to another relay. */
@@ -109,9 +112,21 @@ public record FleetStatus(
         return findOffice(officeId).map(OfficeStatus::position).orElse(Position.NONE);
     }
 
+    /** Omits the offices that fail {@code condition}. The summary still describes all. */
+    public FleetStatus filterOffices(Predicate<OfficeStatus> condition) {
+        return new FleetStatus(
+                summary,
+                source,
+                problems,
+                warnings,
+                relays,
+                offices.stream().filter(condition).toList());
+    }
+
     /** Replaces the error messages, which can quote row values, by {@code replacement}. */
     public FleetStatus redactMessages(String replacement) {
         return new FleetStatus(
+                summary,
                 source,
                 problems.stream()
                         .map(problem -> problem.startsWith(PAUSED_PREFIX) ? PAUSED_PREFIX + replacement : problem)
@@ -123,23 +138,8 @@ public record FleetStatus(
                         .map(relay -> relay.detail().isEmpty() ? relay : relay.withDetail(replacement))
                         .toList(),
                 offices.stream()
-                        .map(office -> office.error().isEmpty() ? office : office.withError(replacement))
+                        .map(office -> office.redactMessages(replacement))
                         .toList());
-    }
-
-    /** Relays see the same data, so a warning that several report is listed once. */
-    private static List<Warning> listNodeWarnings(
-            List<PublishedState.RelayRow> relays, List<PublishedState.OfficeRow> offices) {
-        return Stream.concat(
-                        relays.stream()
-                                .filter(PublishedState.RelayRow::up)
-                                .flatMap(relay -> relay.report().warnings().stream())
-                                .distinct(),
-                        offices.stream()
-                                .filter(PublishedState.OfficeRow::hasToken)
-                                .flatMap(office -> office.report().warnings().stream()
-                                        .map(warning -> warning.withReporter("Office " + office.id()))))
-                .toList();
     }
 
     private static List<String> listProblems(

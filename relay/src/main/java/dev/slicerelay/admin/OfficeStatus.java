@@ -1,26 +1,30 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One office as operators see it.
  *
+ * @param running whether it is connected, or between two attempts that fail or are refused
  * @param relay the relay of the current or last session
  * @param position the newest horizon at which the office is known to hold its slice
- * @param lagMillis the age of the oldest horizon that the office has not applied; an upper bound if it is disconnected
+ * @param lagMillis the age of the oldest committed change that the office lacks; an upper bound if no relay saw that commit
  * @param silenceMillis the time since the office's last message, or 0 while its heartbeats arrive
  * @param sentRowCount the progress of the transfer in flight towards {@code expectedRowCount}
+ * @param exceptionListId changes whenever the office reports its parked, held and retained rows
  * @param error why the office could not apply its last delivery, or empty
  */
 public record OfficeStatus(
         String office,
         State state,
         boolean connected,
+        boolean running,
         @Nullable String relay,
         Position position,
         long lagMillis,
@@ -29,10 +33,12 @@ public record OfficeStatus(
         long parkedCount,
         long heldCount,
         long retainedCount,
+        int exceptionListId,
         long sentRowCount,
         long expectedRowCount,
         long repairedRowCount,
-        String error) {
+        String error,
+        List<Warning> warnings) {
     /** An office that moves to another relay closes one session before it opens the next. This bounds the gap. */
     static final long HANDOVER_TIMEOUT_MILLIS = 3_000;
 
@@ -45,9 +51,12 @@ public record OfficeStatus(
     /** In descending order of severity. */
     public enum State {
         FOREIGN_HISTORY,
+        DUPLICATED,
+        NEEDS_UPGRADE,
         FAILING,
         DISCONNECTED,
         SILENT,
+        PAUSED,
         LOADING,
         RECONCILING,
         CATCHING_UP,
@@ -56,17 +65,17 @@ public record OfficeStatus(
         REVOKED
     }
 
-    static OfficeStatus of(PublishedState.OfficeRow row, SourceStatus source, long relayLagMillis) {
+    static OfficeStatus of(PublishedState.OfficeRow row, SourceStatus source) {
         SessionReport report = row.report();
         Position position = report.resolvePosition();
-        long unobservedMillis = row.connected() ? 0 : row.ageMillis();
+        long unobservedMillis = row.isRunning() ? 0 : row.ageMillis();
         boolean behind = source.pendingChanges() || !position.equals(source.latestHorizon());
-        long lagMillis =
-                row.connected() ? Math.max(report.lagMillis(), relayLagMillis) : report.lagMillis() + unobservedMillis;
+        long lagMillis = row.connected() ? report.lagMillis() : row.extrapolateLagMillis();
         return new OfficeStatus(
                 row.id(),
-                classifyOffice(row, source.history()),
+                classifyOffice(row, source, behind),
                 row.connected(),
+                row.isRunning(),
                 row.relay(),
                 position,
                 behind ? lagMillis : 0,
@@ -75,10 +84,12 @@ public record OfficeStatus(
                 report.parkedCount(),
                 report.heldCount(),
                 report.retainedCount(),
+                report.listId(),
                 report.sentRowCount(),
                 report.expectedRowCount(),
                 report.repairedRowCount(),
-                report.error());
+                report.error(),
+                NodeWarnings.listWarnings(row));
     }
 
     public long countExceptions() {
@@ -89,11 +100,12 @@ public record OfficeStatus(
         return state == State.DISCONNECTED && silenceMillis < HANDOVER_TIMEOUT_MILLIS;
     }
 
-    OfficeStatus withError(String newError) {
+    OfficeStatus redactMessages(String replacement) {
         return new OfficeStatus(
                 office,
                 state,
                 connected,
+                running,
                 relay,
                 position,
                 lagMillis,
@@ -102,34 +114,42 @@ public record OfficeStatus(
                 parkedCount,
                 heldCount,
                 retainedCount,
+                exceptionListId,
                 sentRowCount,
                 expectedRowCount,
                 repairedRowCount,
-                newError);
+                error.isEmpty() ? "" : replacement,
+                warnings.stream()
+                        .map(warning -> new Warning(warning.kind(), replacement))
+                        .toList());
     }
 
-    private static State classifyOffice(PublishedState.OfficeRow row, History history) {
+    private static State classifyOffice(PublishedState.OfficeRow row, SourceStatus source, boolean behind) {
         SessionReport report = row.report();
         if (!row.hasToken()) {
             return State.REVOKED;
         } else if (row.relay() == null) {
             return State.NEVER_CONNECTED;
         } else if (report.phase() == SessionStatus.Phase.FOREIGN_HISTORY
-                && !history.supersedesPosition(report.applied())) {
+                && !source.history().supersedesPosition(report.applied())) {
             return State.FOREIGN_HISTORY;
-        } else if (!report.error().isEmpty()) {
-            return State.FAILING;
+        } else if (row.duplicated()) {
+            return State.DUPLICATED;
+        } else if (row.isRunning() && !report.error().isEmpty()) {
+            return report.phase() == SessionStatus.Phase.NEEDS_UPGRADE ? State.NEEDS_UPGRADE : State.FAILING;
         } else if (!row.connected()) {
             return State.DISCONNECTED;
         } else if (report.silenceMillis() > 0) {
             return State.SILENT;
+        } else if (source.blockedReason() != null) {
+            return State.PAUSED;
         }
         return switch (report.phase()) {
-            case CONNECTING, FOREIGN_HISTORY -> State.DISCONNECTED;
+            case CONNECTING, FOREIGN_HISTORY, NEEDS_UPGRADE, DATABASE_UNAVAILABLE -> State.DISCONNECTED;
             case LOADING -> State.LOADING;
             case RECONCILING -> State.RECONCILING;
             case CATCHING_UP -> State.CATCHING_UP;
-            case LIVE -> State.LIVE;
+            case LIVE -> behind && report.exceedsLiveLag() ? State.CATCHING_UP : State.LIVE;
         };
     }
 }

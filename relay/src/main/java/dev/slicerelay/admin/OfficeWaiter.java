@@ -56,8 +56,8 @@ public final class OfficeWaiter {
     }
 
     /**
-     * Waits for {@code officeIds} or, if it is empty, for each office that is connected at any time during the wait. An
-     * office counts as connected while it recovers from a failure, shutdown or rebuild of its relay.
+     * Waits for {@code officeIds} or, if it is empty, for each office that is running at any time during the wait. An
+     * office counts as running while it recovers from a failure, shutdown or rebuild of its relay.
      */
     public static Outcome waitForOffices(
             Source source, List<String> officeIds, Duration timeout, Consumer<Outcome> progress)
@@ -125,7 +125,7 @@ public final class OfficeWaiter {
         List<String> skipped = new ArrayList<>();
         exceptionListsCurrent = true;
         for (PublishedState.OfficeRow office : offices) {
-            if (allConnected && office.connected()) {
+            if (allConnected && office.isRunning()) {
                 awaitedIds.add(office.id());
             }
             SessionReport report = office.report();
@@ -133,7 +133,9 @@ public final class OfficeWaiter {
                 if (allConnected && office.hasToken()) {
                     (isReconnecting(office) ? reconnecting : skipped).add(office.id());
                 }
-            } else if (report.current().horizon() >= target.horizon() && history.containsPosition(report.current())) {
+            } else if (!office.duplicated()
+                    && report.current().horizon() >= target.horizon()
+                    && history.containsPosition(report.current())) {
                 applied.add(office.id());
                 exceptionListsCurrent &= !office.connected() || report.listedCount() == report.countExceptions();
             }

@@ -1,9 +1,12 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what relays have published. Of the rows for one office, an open session wins, and then the latest session. */
@@ -15,7 +18,14 @@ final class PublishedState {
 
     record RelayRow(String address, RelayReport report, boolean up, boolean stopped) {}
 
-    /** An office that has a token or has connected. {@code ageMillis} is the time since a relay last confirmed the report. */
+    /**
+     * An office that has a token or has connected.
+     *
+     * @param duplicated whether several processes use the office's id
+     * @param connectedMicros orders the office's sessions
+     * @param ageMillis the time since a relay last had a session with the office
+     * @param lagAgeMillis the time since the lag in {@code report} was last true
+     */
     record OfficeRow(
             String id,
             @Nullable String relay,
@@ -23,7 +33,24 @@ final class PublishedState {
             boolean connected,
             boolean interrupted,
             boolean hasToken,
-            long ageMillis) {}
+            boolean duplicated,
+            long connectedMicros,
+            long ageMillis,
+            long lagAgeMillis) {
+        /** An office that fails or is refused connects again within 30 seconds. */
+        private static final long RETRY_TIMEOUT_MILLIS = 40_000;
+
+        /** Returns whether the office is connected, or between two attempts that fail or are refused. */
+        boolean isRunning() {
+            boolean retrying = !report.error().isEmpty() || report.phase() == SessionStatus.Phase.FOREIGN_HISTORY;
+            return connected || (hasToken && (duplicated || (retrying && ageMillis < RETRY_TIMEOUT_MILLIS)));
+        }
+
+        /** Returns the present lag, if the office has applied nothing since the report. */
+        long extrapolateLagMillis() {
+            return Math.max(0, report.lagMillis() + lagAgeMillis);
+        }
+    }
 
     /** Returns the query in the resource {@code name}, which may use the relations {@code relay} and {@code office}. */
     static String loadQuery(String name) {
@@ -42,16 +69,27 @@ final class PublishedState {
     }
 
     static List<OfficeRow> readOffices(Connection connection) throws SQLException {
-        return Sql.queryRows(connection, READ_OFFICES, row -> {
-            String report = row.getString("report");
-            return new OfficeRow(
-                    row.getString("office_id"),
-                    row.getString("relay"),
-                    report == null ? SessionReport.NONE : Json.parseValue(report, SessionReport.class),
-                    row.getBoolean("connected"),
-                    row.getBoolean("interrupted"),
-                    row.getBoolean("has_token"),
-                    row.getLong("age_millis"));
-        });
+        return Sql.queryRows(connection, READ_OFFICES, PublishedState::mapOffice, null, null);
+    }
+
+    static List<OfficeRow> readOffices(Connection connection, Set<String> officeIds) throws SQLException {
+        String[] ids = officeIds.toArray(String[]::new);
+        return Sql.queryRows(connection, READ_OFFICES, PublishedState::mapOffice, ids, ids);
+    }
+
+    private static OfficeRow mapOffice(ResultSet row) throws SQLException {
+        String json = row.getString("report");
+        SessionReport report = json == null ? SessionReport.NONE : Json.parseValue(json, SessionReport.class);
+        return new OfficeRow(
+                row.getString("office_id"),
+                row.getString("relay"),
+                report,
+                row.getBoolean("connected"),
+                row.getBoolean("interrupted"),
+                row.getBoolean("has_token"),
+                row.getLong("established_count") > 1 || report.processes().hasRecentConflict(row.getLong("now_micros")),
+                row.getLong("connected_micros"),
+                row.getLong("age_millis"),
+                row.getLong(report.upToDate() ? "untracked_millis" : "report_age_millis"));
     }
 }

@@ -1,6 +1,5 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.closure.RowExplanation;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.SecurityStore;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -49,8 +49,8 @@ public final class RelayCommands {
         return officeIds;
     }
 
-    public RowExplanation explainRow(String officeId, String table, List<String> key) throws IOException {
-        return requestValue(listReadyRelays(), new CommandRequest.Explain(officeId, table, key), RowExplanation.class);
+    public RowStatus explainRow(String officeId, String table, List<String> key) throws IOException {
+        return requestValue(listReadyRelays(), new CommandRequest.Explain(officeId, table, key), RowStatus.class);
     }
 
     public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {
@@ -120,11 +120,17 @@ public final class RelayCommands {
     }
 
     private static String getConnectedRelay(FleetStatus fleet, String officeId) throws IOException {
-        return fleet.findOffice(officeId)
-                .filter(OfficeStatus::connected)
-                .map(OfficeStatus::relay)
+        OfficeStatus office = fleet.findOffice(officeId)
+                .filter(OfficeStatus::running)
                 .orElseThrow(() -> new IOException(
                         "office " + officeId + " is not connected to a relay; 'slicerelay status' shows its state"));
+        if (office.state() == OfficeStatus.State.DUPLICATED) {
+            throw new IOException("office " + officeId + " is duplicated: several processes use its id");
+        } else if (!office.connected()) {
+            throw new IOException("office " + officeId + " cannot apply deliveries: "
+                    + (office.error().isEmpty() ? "'slicerelay status' shows why" : office.error()));
+        }
+        return Objects.requireNonNull(office.relay());
     }
 
     private <T> T requestValue(List<String> relays, CommandRequest request, Class<T> type) throws IOException {

@@ -1,11 +1,12 @@
 package dev.slicerelay.admin;
 
-import dev.slicerelay.closure.RowExplanation;
+import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What operators can ask of a running relay. Thread-safe; the methods that read rows block. */
@@ -41,6 +42,12 @@ public interface RelayOperations {
         return List.of();
     }
 
+    /** Returns the relay's latest horizon, and when it last included every committed change. */
+    Optional<ConfirmedPosition> findConfirmedPosition();
+
+    /** Returns the latest horizon at which the office's slice is known to be as at {@code position}. Never blocks. */
+    Position skipUnrelatedHorizons(String officeId, Position position);
+
     /** Asks a connected office to retry now. Returns false if it is not connected to this relay. */
     boolean retryParked(String officeId);
 
@@ -50,7 +57,7 @@ public interface RelayOperations {
     /** Lists the keys that {@link #countLedgerRows} counts, each as its values in PostgreSQL's text form. */
     void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer);
 
-    RowExplanation explainRow(String officeId, String table, List<String> key);
+    RowStatus explainRow(String officeId, String table, List<String> key);
 
     /** Compares a connected office with this relay, and this relay with the source. */
     Verification verifyOffice(String officeId, boolean repair);

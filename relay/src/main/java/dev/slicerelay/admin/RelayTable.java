@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayTable {
     private static final String STORE_RELAY = Sql.getResource(RelayTable.class, "store-relay.sql");
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final String relay;
     private final DeliveryStatistics statistics;

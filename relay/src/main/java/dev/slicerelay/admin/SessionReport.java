@@ -5,51 +5,92 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a relay publishes about one office. The components are those of {@link SessionStatus} and its report.
  *
+ * @param lagMillis the lag when the office was last seen; negative if it fell behind after that
+ * @param upToDate whether the office lacks no change older than a second. A running relay keeps this true to the present.
  * @param silenceMillis 0 while heartbeats arrive normally, so that the report of an idle office is constant
  * @param listedCount the length of the last exception list that the relay stored, or -1
+ * @param listId identifies that list
+ * @param protocolVersion 0 for any version before 4
  */
 record SessionReport(
         SessionStatus.Phase phase,
         Position applied,
         Position current,
         long lagMillis,
+        boolean upToDate,
         long silenceMillis,
         long rowCount,
         long parkedCount,
         long heldCount,
         long retainedCount,
         long listedCount,
+        int listId,
         long sentRowCount,
         long expectedRowCount,
         long repairedRowCount,
         String error,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Warning> warnings,
+        int protocolVersion,
+        ProcessHistory processes) {
     static final SessionReport NONE = new SessionReport(
-            SessionStatus.Phase.CONNECTING, Position.NONE, Position.NONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, "", List.of());
+            SessionStatus.Phase.CONNECTING,
+            Position.NONE,
+            Position.NONE,
+            0,
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            "",
+            List.of(),
+            Message.VERSION,
+            ProcessHistory.NONE);
 
     private static final long MIN_SILENCE_MILLIS = 5_000;
+
+    /** An office is no longer live from this lag on, or from the shorter one if a delivery with rows is in flight. */
+    private static final long MAX_LIVE_LAG_MILLIS = 5_000;
+
+    private static final long MAX_LIVE_TRANSFER_LAG_MILLIS = 2_000;
+
     private static final int MAX_TEXT_LENGTH = 2_000;
     private static final int MAX_WARNING_COUNT = 20;
 
-    static SessionReport of(SessionStatus status, long listedCount) {
+    SessionReport {
+        // The reports in a migrated source schema of version 3 lack it.
+        processes = Objects.requireNonNullElse(processes, ProcessHistory.NONE);
+    }
+
+    static SessionReport of(SessionStatus status, ExceptionQueue.StoredList list, ProcessHistory processes) {
         OfficeReport report = status.report();
         return new SessionReport(
                 status.phase(),
                 report.position(),
                 status.current(),
                 status.lagMillis(),
+                true,
                 status.silenceMillis() < MIN_SILENCE_MILLIS ? 0 : status.silenceMillis(),
                 report.rowCount(),
                 report.parkedCount(),
                 report.heldCount(),
                 report.retainedCount(),
-                listedCount,
+                list.entryCount(),
+                list.id(),
                 status.sentRowCount(),
                 status.expectedRowCount(),
                 status.repairedRowCount(),
@@ -57,11 +98,51 @@ record SessionReport(
                 report.warnings().stream()
                         .limit(MAX_WARNING_COUNT)
                         .map(warning -> new Warning(warning.kind(), truncateText(warning.text())))
-                        .toList());
+                        .toList(),
+                status.phase() == SessionStatus.Phase.NEEDS_UPGRADE ? 0 : Message.VERSION,
+                processes);
     }
 
     private static String truncateText(String text) {
         return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH));
+    }
+
+    SessionReport withLag(long newLagMillis, boolean isUpToDate) {
+        return new SessionReport(
+                phase,
+                applied,
+                current,
+                newLagMillis,
+                isUpToDate,
+                silenceMillis,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                listedCount,
+                listId,
+                sentRowCount,
+                expectedRowCount,
+                repairedRowCount,
+                error,
+                warnings,
+                protocolVersion,
+                processes);
+    }
+
+    /** Returns {@code status}, of an office that could not describe its database, with the position and counts of this report. */
+    SessionStatus completeStatus(SessionStatus status) {
+        OfficeReport report = new OfficeReport(
+                applied,
+                rowCount,
+                parkedCount,
+                heldCount,
+                retainedCount,
+                List.of(),
+                false,
+                status.report().error(),
+                warnings);
+        return new SessionStatus(status.officeId(), status.processId(), status.phase(), report, current, 0, 0, 0, 0, 0);
     }
 
     /** Returns the newest position that describes the office's rows. */
@@ -73,12 +154,18 @@ record SessionReport(
         return parkedCount + heldCount + retainedCount;
     }
 
+    boolean exceedsLiveLag() {
+        return lagMillis >= (expectedRowCount > 0 ? MAX_LIVE_TRANSFER_LAG_MILLIS : MAX_LIVE_LAG_MILLIS);
+    }
+
     /** Returns whether the two reports differ in more than routine progress. */
     boolean differsInState(SessionReport other) {
         return phase != other.phase
+                || (lagMillis >= MAX_LIVE_LAG_MILLIS) != (other.lagMillis >= MAX_LIVE_LAG_MILLIS)
                 || (silenceMillis == 0) != (other.silenceMillis == 0)
                 || countExceptions() != other.countExceptions()
                 || listedCount != other.listedCount
+                || warnings.size() != other.warnings.size()
                 || !error.equals(other.error);
     }
 }

@@ -1,14 +1,17 @@
 package dev.slicerelay.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /** One relay's rows of {@code office_state}, and which of them are due to be written. Not thread-safe. */
 final class SessionTable {
@@ -19,63 +22,71 @@ final class SessionTable {
     private static final long PROGRESS_INTERVAL_PER_OFFICE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final String relay;
+    private final ExceptionQueue exceptions;
+    private final ConfirmationLog confirmations = new ConfirmationLog();
     private final Map<String, TrackedSession> sessions = new HashMap<>();
 
-    private static final class TrackedSession {
-        final String officeId;
-        final long connectedNanos;
-        long updatedNanos;
-        boolean connected;
-        boolean interrupted;
-        SessionReport report = SessionReport.NONE;
+    /** The status of a session at the {@link System#nanoTime} {@code nanos}. */
+    record Observation(SessionStatus status, long nanos) {}
 
-        @Nullable
-        SessionReport storedReport;
-
-        long storedNanos;
-
-        TrackedSession(String officeId, long connectedNanos) {
-            this.officeId = officeId;
-            this.connectedNanos = connectedNanos;
-        }
-    }
-
-    SessionTable(String relay) {
+    SessionTable(String relay, ExceptionQueue exceptions) {
         this.relay = relay;
+        this.exceptions = exceptions;
     }
 
-    /** Records the state of a session at the {@link System#nanoTime} {@code nanos}. */
-    void updateSession(String officeId, SessionReport report, boolean connected, long nanos) {
-        // A relay that has not admitted an office knows less about it than its previous relay does.
-        if (report.phase() == SessionStatus.Phase.CONNECTING && report.error().isEmpty()) {
-            return;
+    /** Closes and takes over the rows that an earlier process or connection of this relay left. */
+    void restoreSessions(Connection connection, SourceClock clock) throws SQLException {
+        Sql.executeUpdate(connection, Sql.getResource(SessionTable.class, "close-sessions.sql"), relay);
+        for (PublishedState.OfficeRow row : PublishedState.readOffices(connection)) {
+            if (relay.equals(row.relay())) {
+                sessions.computeIfAbsent(row.id(), _ -> TrackedSession.restore(row, clock));
+            }
         }
-        TrackedSession session = sessions.get(officeId);
-        if (session == null || !session.connected) {
-            session = new TrackedSession(officeId, nanos);
-            sessions.put(officeId, session);
-        }
-        session.report = report;
-        session.connected = connected;
-        session.updatedNanos = nanos;
+        markAllUnstored();
     }
 
-    /** Marks the sessions that were not updated at {@code nanos} as disconnected. */
-    void closeOtherSessions(long nanos, boolean relayServing) {
+    /** Records the final status of sessions. */
+    void closeSessions(Connection connection, List<Observation> closed, SourceClock clock, boolean byRelay)
+            throws SQLException {
+        // The end of a session can be reported after the start of the one that replaced it.
+        List<Observation> latest = closed.stream()
+                .filter(observation -> {
+                    TrackedSession session = sessions.get(observation.status().officeId());
+                    return session == null || !session.isConnected() || session.isContinuedBy(observation.status());
+                })
+                .toList();
+        recordObservations(connection, latest, clock).forEach(session -> session.markClosed(byRelay));
+    }
+
+    /** Records the status of the {@code open} sessions, and closes all others. */
+    void updateSessions(Connection connection, List<SessionStatus> open, SourceClock clock, boolean byRelay)
+            throws SQLException {
+        long nanos = System.nanoTime();
+        var _ = recordObservations(
+                connection,
+                open.stream().map(status -> new Observation(status, nanos)).toList(),
+                clock);
         for (TrackedSession session : sessions.values()) {
-            session.connected &= session.updatedNanos == nanos;
-            session.interrupted |= !session.connected && !relayServing;
+            if (session.isConnected() && session.getSeenNanos() != nanos) {
+                session.markClosed(byRelay);
+            }
         }
     }
 
     void markAllUnstored() {
-        sessions.values().forEach(session -> session.storedReport = null);
+        sessions.values().forEach(TrackedSession::markUnstored);
     }
 
-    /** Writes the due rows in one statement. {@code clockOffsetMicros} converts this process's clock to the source's. */
-    void storeDueSessions(Connection connection, long awaitedHorizon, long clockOffsetMicros) throws SQLException {
+    /** Brings each office's lag up to date, and writes the due rows in one statement. */
+    void storeDueSessions(Connection connection, RelayOperations operations, long awaitedHorizon, SourceClock clock)
+            throws SQLException {
+        operations.findConfirmedPosition().ifPresent(confirmations::addConfirmation);
+        sessions.values().forEach(session -> session.updateLag(confirmations, clock, operations));
+        long connectedCount =
+                sessions.values().stream().filter(TrackedSession::isConnected).count();
+        long intervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, connectedCount * PROGRESS_INTERVAL_PER_OFFICE_NANOS);
         List<TrackedSession> due = sessions.values().stream()
-                .filter(session -> isDue(session, awaitedHorizon))
+                .filter(session -> session.isDue(awaitedHorizon, intervalNanos))
                 .toList();
         if (due.isEmpty()) {
             return;
@@ -84,33 +95,54 @@ final class SessionTable {
                 connection,
                 STORE_OFFICES,
                 relay,
-                due.stream().map(session -> session.officeId).toArray(String[]::new),
-                due.stream().map(session -> Json.formatValue(session.report)).toArray(String[]::new),
-                due.stream().map(session -> session.connected).toArray(Boolean[]::new),
-                due.stream().map(session -> session.interrupted).toArray(Boolean[]::new),
+                due.stream().map(TrackedSession::getOfficeId).toArray(String[]::new),
                 due.stream()
-                        .mapToLong(session -> session.connectedNanos / 1000 + clockOffsetMicros)
-                        .toArray(),
+                        .map(session -> Json.formatValue(session.getReport()))
+                        .toArray(String[]::new),
+                due.stream().map(TrackedSession::isConnected).toArray(Boolean[]::new),
+                due.stream().map(TrackedSession::isInterrupted).toArray(Boolean[]::new),
                 due.stream()
-                        .mapToLong(session -> session.updatedNanos / 1000 + clockOffsetMicros)
+                        .map(session -> session.getReport().silenceMillis() > 0)
+                        .toArray(Boolean[]::new),
+                due.stream().mapToLong(TrackedSession::getConnectedMicros).toArray(),
+                due.stream()
+                        .mapToLong(session -> clock.toMicros(session.getSeenNanos()))
                         .toArray());
-        for (TrackedSession session : due) {
-            session.storedReport = session.report;
-            session.storedNanos = session.updatedNanos;
-        }
-        sessions.values().removeIf(session -> !session.connected);
+        due.forEach(TrackedSession::markStored);
     }
 
-    private boolean isDue(TrackedSession session, long awaitedHorizon) {
-        SessionReport stored = session.storedReport;
-        if (stored == null || !session.connected || session.report.differsInState(stored)) {
-            return true;
+    /** Returns the sessions that {@code observations} have opened or updated. */
+    private List<TrackedSession> recordObservations(
+            Connection connection, List<Observation> observations, SourceClock clock) throws SQLException {
+        // A relay that has not admitted an office knows less about it than its previous relay does.
+        List<Observation> informative = observations.stream()
+                .filter(observation -> observation.status().phase() != SessionStatus.Phase.CONNECTING
+                        || !observation.status().report().error().isEmpty())
+                .toList();
+        Map<String, Observation> opened = informative.stream()
+                .filter(observation -> !isTracked(observation.status()))
+                .collect(Collectors.toMap(observation -> observation.status().officeId(), observation -> observation));
+        if (!opened.isEmpty()) {
+            Map<String, PublishedState.OfficeRow> previousRows =
+                    PublishedState.readOffices(connection, opened.keySet()).stream()
+                            .filter(row -> row.relay() != null)
+                            .collect(Collectors.toMap(PublishedState.OfficeRow::id, row -> row));
+            opened.forEach((officeId, observation) -> sessions.put(
+                    officeId,
+                    TrackedSession.open(observation.status(), observation.nanos(), previousRows.get(officeId), clock)));
         }
-        boolean reachedHorizon = stored.current().horizon() < awaitedHorizon
-                && awaitedHorizon <= session.report.current().horizon();
-        long intervalNanos =
-                Math.max(MIN_PROGRESS_INTERVAL_NANOS, sessions.size() * PROGRESS_INTERVAL_PER_OFFICE_NANOS);
-        return reachedHorizon
-                || (session.updatedNanos - session.storedNanos >= intervalNanos && !session.report.equals(stored));
+        List<TrackedSession> updated = new ArrayList<>();
+        for (Observation observation : informative) {
+            String officeId = observation.status().officeId();
+            TrackedSession session = requireNonNull(sessions.get(officeId));
+            session.updateStatus(observation.status(), exceptions.getStoredList(officeId), observation.nanos());
+            updated.add(session);
+        }
+        return updated;
+    }
+
+    private boolean isTracked(SessionStatus status) {
+        TrackedSession session = sessions.get(status.officeId());
+        return session != null && session.isContinuedBy(status);
     }
 }

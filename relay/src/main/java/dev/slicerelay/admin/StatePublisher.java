@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Publishes the state of one relay and its offices to the source, where {@link FleetStatus} reads it. One thread writes
- * in batches and in autocommit mode, so a paused relay holds no lock. An idle relay updates one row every 30 seconds.
+ * in batches and in autocommit mode, so a paused relay holds no lock. An idle relay updates one row every 10 seconds.
  */
 public final class StatePublisher implements SessionObserver, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatePublisher.class);
@@ -40,7 +40,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final String relay;
     private final ExceptionQueue exceptions;
     private final DeliveryStatistics statistics = new DeliveryStatistics();
-    private final Map<String, ClosedSession> closedSessions = new ConcurrentHashMap<>();
+    private final Map<String, SessionTable.Observation> closedSessions = new ConcurrentHashMap<>();
     private final Semaphore wakeup = new Semaphore(0);
     private volatile boolean stopping;
     private volatile boolean closed;
@@ -50,16 +50,14 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final SessionTable sessions;
     private final RelayTable relayTable;
 
-    private record ClosedSession(SessionStatus status, long nanos) {}
-
-    private record SourcePoll(long clockOffsetMicros, long awaitedHorizon, long relayLagMillis) {}
+    private record SourcePoll(SourceClock clock, long awaitedHorizon, long relayLagMillis) {}
 
     /** Creates the publisher of the relay that commands reach at {@code advertised}. */
     public StatePublisher(Source source, Endpoint advertised) {
         this.source = source;
         relay = advertised.toString();
         exceptions = new ExceptionQueue(relay);
-        sessions = new SessionTable(relay);
+        sessions = new SessionTable(relay, exceptions);
         relayTable = new RelayTable(relay, statistics);
     }
 
@@ -90,7 +88,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
 
     @Override
     public void onSessionClosed(SessionStatus status) {
-        closedSessions.put(status.officeId(), new ClosedSession(status, System.nanoTime()));
+        closedSessions.put(status.officeId(), new SessionTable.Observation(status, System.nanoTime()));
         wakeup.release();
     }
 
@@ -130,15 +128,15 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
                 LocalCommits _ = LocalCommits.openScope(connection)) {
             connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
             Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "prune-state.sql"));
-            Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "close-sessions.sql"), relay);
-            sessions.markAllUnstored();
+            SourceClock clock = pollSource(connection, 0).clock();
+            sessions.restoreSessions(connection, clock);
             while (!closed) {
-                publishChanges(connection, operations, true);
+                clock = publishChanges(connection, operations, clock, true);
                 Thread.sleep(MIN_POLL_INTERVAL_MILLIS);
                 boolean _ = wakeup.tryAcquire(exceptions.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS);
                 wakeup.drainPermits();
             }
-            publishChanges(connection, operations, false);
+            var _ = publishChanges(connection, operations, clock, false);
         } catch (SQLException | RuntimeException e) {
             if (relayTable.isStored() || e instanceof RuntimeException) {
                 // The message of a failed batch quotes its statement, with the values of rows.
@@ -149,33 +147,43 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         }
     }
 
-    private void publishChanges(Connection connection, RelayOperations operations, boolean running)
+    /** Returns the clock of this poll. */
+    private SourceClock publishChanges(
+            Connection connection, RelayOperations operations, SourceClock previousClock, boolean running)
             throws SQLException {
         RelayOperations.RelayState state = operations.getState();
-        SourcePoll poll = Sql.queryOneRow(
-                connection,
-                POLL_SOURCE,
-                row -> new SourcePoll(row.getLong(1) - System.nanoTime() / 1000, row.getLong(2), row.getLong(3)),
-                state.position().horizon());
-        exceptions.storeBatch(connection);
-        for (String officeId : List.copyOf(closedSessions.keySet())) {
-            ClosedSession session = requireNonNull(closedSessions.remove(officeId));
-            updateSession(session.status(), false, session.nanos());
+        SourcePoll poll = pollSource(connection, state.position().horizon());
+        SourceClock clock = poll.clock();
+        if (clock.hasSteppedSince(previousClock)) {
+            // Readers compute ages from the stored times.
+            relayTable.markUnstored();
+            sessions.markAllUnstored();
         }
-        long nanos = System.nanoTime();
-        operations.listSessions().forEach(status -> updateSession(status, running, nanos));
-        sessions.closeOtherSessions(
-                nanos, !stopping && state.ready() && operations.getState().ready());
+        exceptions.storeBatch(connection);
         relayTable.storeRelayIfDue(
                 connection, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
-        sessions.storeDueSessions(connection, poll.awaitedHorizon(), poll.clockOffsetMicros());
+        List<SessionTable.Observation> ended = List.copyOf(closedSessions.keySet()).stream()
+                .map(officeId -> requireNonNull(closedSessions.remove(officeId)))
+                .toList();
+        List<SessionStatus> open = running ? operations.listSessions() : List.of();
+        boolean closedByRelay =
+                stopping || !state.ready() || !operations.getState().ready();
+        if (!ended.isEmpty()) {
+            // An office's next session continues from the stored row.
+            sessions.closeSessions(connection, ended, clock, closedByRelay);
+            sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
+        }
+        sessions.updateSessions(connection, open, clock, closedByRelay);
+        sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
+        return clock;
     }
 
-    private void updateSession(SessionStatus status, boolean connected, long nanos) {
-        sessions.updateSession(
-                status.officeId(),
-                SessionReport.of(status, exceptions.getStoredCount(status.officeId())),
-                connected,
-                nanos);
+    private static SourcePoll pollSource(Connection connection, long relayHorizon) throws SQLException {
+        return Sql.queryOneRow(
+                connection,
+                POLL_SOURCE,
+                row -> new SourcePoll(
+                        new SourceClock(row.getLong(1), System.nanoTime()), row.getLong(2), row.getLong(3)),
+                relayHorizon);
     }
 }

@@ -33,7 +33,7 @@ final class FleetMonitor implements AutoCloseable {
     private @Nullable FleetStatus fleet;
     private long readNanos;
 
-    /** One point of the plots. The lags are those of the connected offices. */
+    /** One point of the plots. The lags are those of the running offices. */
     record Sample(
             long timeMillis,
             long medianLagMillis,
@@ -42,7 +42,7 @@ final class FleetMonitor implements AutoCloseable {
             long deliveredRowsPerSecond) {
         static Sample of(FleetStatus fleet) {
             long[] lags = fleet.offices().stream()
-                    .filter(OfficeStatus::connected)
+                    .filter(OfficeStatus::running)
                     .mapToLong(OfficeStatus::lagMillis)
                     .sorted()
                     .toArray();

@@ -114,7 +114,7 @@ final class Metrics {
                 "state");
         addOfficeGauge(
                 "lag_seconds",
-                "Age of the oldest horizon that the office has not applied",
+                "Age of the oldest committed change that the office lacks",
                 (office, gauge) -> gauge.call(office.lagMillis() / 1000.0, office.office()),
                 "office");
         addOfficeGauge(

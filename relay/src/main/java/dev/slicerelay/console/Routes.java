@@ -34,6 +34,7 @@ final class Routes {
 
     private record FleetView(
             boolean confidential,
+            boolean canCheckPassword,
             boolean signedIn,
             @Nullable FleetStatus fleet,
             List<FleetMonitor.Sample> samples) {}
@@ -105,7 +106,8 @@ final class Routes {
         FleetStatus fleet = monitor.findFleet()
                 .map(status -> signedIn ? status : status.redactMessages(REDACTED))
                 .orElse(null);
-        return Response.ofJson(new FleetView(request.confidential(), signedIn, fleet, monitor.listSamples()));
+        return Response.ofJson(new FleetView(
+                request.confidential(), !authenticator.isExpired(), signedIn, fleet, monitor.listSamples()));
     }
 
     private static Response readAsset(String path) throws IOException {

@@ -8,6 +8,7 @@ import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -72,6 +73,13 @@ public final class DeliveryHub implements SessionAcceptor {
     /** Sets the receiver of the head and its office ids, at each confirmation. It must not block. */
     public void setOfficeListener(BiConsumer<Position, Set<String>> listener) {
         officeListener = listener;
+    }
+
+    /** Returns the head with the time of the last confirmation. A head that is newer than the confirmed one includes it. */
+    public Optional<ConfirmedPosition> findConfirmedPosition() {
+        return Optional.ofNullable(readiness.getConfirmation())
+                .map(confirmation ->
+                        new ConfirmedPosition(confirmation.generation().ledger().getHead(), confirmation.asOfNanos()));
     }
 
     /** Wakes the sessions that wait for a new horizon. */

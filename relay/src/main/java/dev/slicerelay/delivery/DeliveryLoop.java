@@ -161,9 +161,10 @@ final class DeliveryLoop {
         return lastCommitNanos;
     }
 
-    SessionStatus getStatus(String officeId, OfficeReport report, long silenceMillis) {
+    SessionStatus getStatus(Message.Hello hello, OfficeReport report, long silenceMillis) {
         return new SessionStatus(
-                officeId,
+                hello.officeId(),
+                hello.processId(),
                 phase,
                 report,
                 phase == Phase.LIVE && !isReconciliationRequired() && !sliceWithheld.getAsBoolean()

@@ -57,7 +57,9 @@ final class Session implements Link.Listener {
     private long lastMessageNanos;
     private int pendingExceptionPages;
     private boolean reportedReady;
-    private boolean foreignHistory;
+    /** The phase until the office is admitted. */
+    private SessionStatus.Phase admissionPhase;
+
     private volatile SessionStatus status;
 
     /** {@code releaseHandler} is called when the session has ended and holds no resumable work. */
@@ -82,6 +84,11 @@ final class Session implements Link.Listener {
         this.grant = grant;
         executor = new SessionExecutor(link, () -> status = computeStatus(), this::handleFailure);
         report = hello.report();
+        admissionPhase = switch (hello.availability()) {
+            case AVAILABLE -> SessionStatus.Phase.CONNECTING;
+            case DATABASE_UNAVAILABLE -> SessionStatus.Phase.DATABASE_UNAVAILABLE;
+            case NEEDS_UPGRADE -> SessionStatus.Phase.NEEDS_UPGRADE;
+        };
         connectedNanos = nanoClock.getAsLong();
         lastMessageNanos = connectedNanos;
         awaitsSwitch = readiness.isSwitchingDefinition();
@@ -92,7 +99,12 @@ final class Session implements Link.Listener {
         if (previous != null) {
             state = new Admitting(previous.takeWork(grant));
         }
-        executor.runTask(this::admitOffice);
+        switch (hello.availability()) {
+            case AVAILABLE -> executor.runTask(this::admitOffice);
+            case DATABASE_UNAVAILABLE ->
+                rejectOffice(Rejection.Reason.UNAVAILABLE, "the office cannot read its database");
+            case NEEDS_UPGRADE -> rejectOffice(Rejection.Reason.PROTOCOL_ERROR, report.error());
+        }
         executor.scheduleTask(this::onTick, TICK_NANOS);
     }
 
@@ -196,7 +208,7 @@ final class Session implements Link.Listener {
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
         if (!inHistory && !confirmation.history().supersedesPosition(position)) {
-            foreignHistory = true;
+            admissionPhase = SessionStatus.Phase.FOREIGN_HISTORY;
             rejectOffice(
                     Rejection.Reason.FOREIGN_HISTORY,
                     "the source no longer has horizon " + position.horizon()
@@ -346,17 +358,9 @@ final class Session implements Link.Listener {
     private SessionStatus computeStatus() {
         long silenceMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - lastMessageNanos);
         if (state instanceof Serving serving) {
-            return serving.loop().getStatus(hello.officeId(), report, silenceMillis);
+            return serving.loop().getStatus(hello, report, silenceMillis);
         }
         return new SessionStatus(
-                hello.officeId(),
-                foreignHistory ? SessionStatus.Phase.FOREIGN_HISTORY : SessionStatus.Phase.CONNECTING,
-                report,
-                Position.NONE,
-                0,
-                silenceMillis,
-                0,
-                0,
-                0);
+                hello.officeId(), hello.processId(), admissionPhase, report, Position.NONE, 0, silenceMillis, 0, 0, 0);
     }
 }

@@ -6,15 +6,17 @@ import dev.slicerelay.protocol.OfficeReport;
 /**
  * What a relay knows about one office.
  *
+ * @param processId see {@link dev.slicerelay.protocol.Message.Hello}
  * @param current the newest horizon at which the office is known to hold its slice, or {@code Position.NONE}. It is ahead
  *     of the report's position when the horizons in between changed nothing for the office.
- * @param lagMillis the age of the oldest horizon that the office has yet to apply, or 0
+ * @param lagMillis the time since the relay received the oldest horizon that the office has yet to apply, if that is recent
  * @param silenceMillis the time since the last message from the office
  * @param sentRowCount the progress of the transfer in flight towards {@code expectedRowCount}
  * @param repairedRowCount the number of rows that audits found different and repaired in this session
  */
 public record SessionStatus(
         String officeId,
+        long processId,
         Phase phase,
         OfficeReport report,
         Position current,
@@ -30,6 +32,13 @@ public record SessionStatus(
         CATCHING_UP,
         RECONCILING,
         LOADING,
-        FOREIGN_HISTORY
+        FOREIGN_HISTORY,
+        NEEDS_UPGRADE,
+        DATABASE_UNAVAILABLE
+    }
+
+    /** Returns false if {@code report} has only an error, and no position or counts. */
+    public boolean hasOfficeState() {
+        return phase != Phase.NEEDS_UPGRADE && phase != Phase.DATABASE_UNAVAILABLE;
     }
 }

@@ -261,6 +261,27 @@ public final class Ledger {
                 : TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - next.getPublishedNanos());
     }
 
+    /** Returns the last of the recent horizons after {@code position} up to which nothing changes for the office. Never blocks. */
+    public Position skipUnrelatedHorizons(String officeId, Position position) {
+        Batch batch = window.findBatch(position.horizon());
+        if (batch == null
+                || batch.getNext() == null
+                || !batch.getPosition().equals(position)
+                || position.horizon() < lastConversionHorizon) {
+            return position;
+        }
+        int slot = slices.getOfficeSlots().getOrDefault(officeId, Slices.NOT_FOUND);
+        for (Batch next = batch.getNext();
+                slot != Slices.NOT_FOUND
+                        && next != null
+                        && !next.togglesOffice(slot)
+                        && next.getIndex().estimateEntryCount(slot) == 0;
+                next = next.getNext()) {
+            batch = next;
+        }
+        return batch.getPosition();
+    }
+
     /** Returns false if this relay knows another horizon by the same number. */
     public boolean matchesPosition(Position position) {
         Batch batch = window.findBatch(position.horizon());

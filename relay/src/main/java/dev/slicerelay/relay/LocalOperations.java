@@ -1,7 +1,9 @@
 package dev.slicerelay.relay;
 
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.admin.RowStatus;
 import dev.slicerelay.closure.RowExplanation;
+import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.Ledger;
@@ -11,18 +13,22 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.source.Source;
+import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {
+    private final Source source;
     private final Replica replica;
     private final DeliveryHub hub;
     private final OfficeVerifier verifier;
 
     LocalOperations(Source source, Replica replica, DeliveryHub hub, Runnable requestRebuild) {
+        this.source = source;
         this.replica = replica;
         this.hub = hub;
         verifier = new OfficeVerifier(source, hub, requestRebuild);
@@ -36,6 +42,17 @@ final class LocalOperations implements RelayOperations {
     @Override
     public List<SessionStatus> listSessions() {
         return hub.listSessions();
+    }
+
+    @Override
+    public Optional<ConfirmedPosition> findConfirmedPosition() {
+        return hub.findConfirmedPosition();
+    }
+
+    @Override
+    public Position skipUnrelatedHorizons(String officeId, Position position) {
+        Replica.Contents contents = replica.getContents();
+        return contents == null ? position : contents.ledger().skipUnrelatedHorizons(officeId, position);
     }
 
     @Override
@@ -68,17 +85,24 @@ final class LocalOperations implements RelayOperations {
     }
 
     @Override
-    public RowExplanation explainRow(String officeId, String table, List<String> key) {
+    public RowStatus explainRow(String officeId, String table, List<String> key) {
         Replica.Contents contents = requireContents();
         Schema schema = contents.ledger().getSchema();
         int tableIndex = schema.resolveTable(table);
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
+        RowExplanation explanation;
         contents.readLock().lock();
         try {
-            return contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
-
+            explanation =
+                    contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
         } finally {
             contents.readLock().unlock();
+        }
+        try {
+            return new RowStatusReader(source, contents.ledger(), officeId, tableIndex)
+                    .readStatus(encodedKey, explanation);
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }
     }
 

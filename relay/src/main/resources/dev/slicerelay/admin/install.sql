@@ -7,6 +7,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.relay_state (
     backend_pid integer,
     updated_at timestamptz NOT NULL
 );
+-- Distinguishes the publisher's connection from a later one with the same process id.
+ALTER TABLE slicerelay.relay_state ADD COLUMN IF NOT EXISTS backend_start timestamptz;
 
 CREATE TABLE IF NOT EXISTS slicerelay.office_state (
     office_id text,
@@ -19,6 +21,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_state (
     updated_at timestamptz NOT NULL,
     PRIMARY KEY (office_id, relay)
 ) WITH (fillfactor = 40);
+ALTER TABLE slicerelay.office_state ADD COLUMN IF NOT EXISTS silent boolean NOT NULL DEFAULT false;
 
 -- A list is complete once it has a last page. Each (office_id, relay) has at most one complete and one partial list.
 CREATE TABLE IF NOT EXISTS slicerelay.exception_page (

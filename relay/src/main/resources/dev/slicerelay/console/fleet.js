@@ -48,7 +48,7 @@ function renderFigures({ source, relays, offices }) {
   const connected = expected.filter((office) => office.connected);
   const missingCount = expected.length - connected.length;
   const readyCount = relays.filter((relay) => relay.state === 'ready').length;
-  const worstLagMillis = Math.max(0, ...connected.map((office) => office.lagMillis));
+  const worstLagMillis = Math.max(0, ...expected.map((office) => (office.running ? office.lagMillis : 0)));
   const sumProperty = (property) => expected.reduce((sum, office) => sum + office[property], 0);
   const oldest = source.oldestTransaction;
   setContent(
@@ -59,7 +59,7 @@ function renderFigures({ source, relays, offices }) {
       `${formatNumber(missingCount)} not connected`,
       missingCount > 0 ? 'warning' : '',
     ),
-    createFigure('Worst lag', formatMillis(worstLagMillis), 'of connected offices', getLagSeverity(worstLagMillis)),
+    createFigure('Worst lag', formatMillis(worstLagMillis), 'of running offices', getLagSeverity(worstLagMillis)),
     createFigure(
       'Parked rows',
       formatNumber(sumProperty('parkedCount')),

@@ -1,11 +1,12 @@
 import { clearPassword, fetchResource, storePassword } from './api.js';
-import { createElement, createError, getElement, setContent } from './dom.js';
+import { createElement, createError, createNote, getElement, setContent } from './dom.js';
 import { renderFleetPage } from './fleet.js';
-import { formatState, formatTime } from './format.js';
+import { formatCount, formatState, formatTime } from './format.js';
 import { clearRowData, renderOfficePage } from './office.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const REFRESH_TIMEOUT_MILLIS = 10_000;
+const MAX_WARNING_COUNT = 10;
 
 let view = { confidential: false, signedIn: false, fleet: null, samples: [] };
 /** Why the page shows outdated values, or an empty string. */
@@ -19,7 +20,14 @@ function createWarning({ kind, text }) {
 
 function createMessages() {
   if (failure) return [createError(failure)];
-  return view.fleet ? [...view.fleet.problems.map(createError), ...view.fleet.warnings.map(createWarning)] : [];
+  if (!view.fleet) return [];
+  const { problems, warnings } = view.fleet;
+  const omittedCount = warnings.length - MAX_WARNING_COUNT;
+  return [
+    ...problems.map(createError),
+    ...warnings.slice(0, MAX_WARNING_COUNT).map(createWarning),
+    omittedCount > 0 ? createNote(`${formatCount(omittedCount, 'more warning')}: see slicerelay status`) : '',
+  ];
 }
 
 function renderPage() {
@@ -40,7 +48,7 @@ function renderPage() {
   else renderOfficePage(view, officeId);
 }
 
-/** Reloads the fleet, and returns whether the relay accepted the stored password. */
+/** Reloads the fleet, and returns the relay's answer, or null if there is none. */
 async function refreshView() {
   const refreshNumber = ++refreshCount;
   const latest = await fetchResource('fleet', {}, REFRESH_TIMEOUT_MILLIS).catch(() => null);
@@ -52,7 +60,13 @@ async function refreshView() {
     if (!failure) setContent('updated', `Updated ${formatTime(Date.now())}`);
     renderPage();
   }
-  return latest?.signedIn ?? false;
+  return latest;
+}
+
+function describeSignInFailure(answer) {
+  if (!answer) return 'This relay does not answer, so the password was not checked.';
+  if (!answer.canCheckPassword) return 'This relay cannot read the source, so the password was not checked.';
+  return 'The password was not accepted.';
 }
 
 async function refreshPeriodically() {
@@ -65,7 +79,10 @@ getElement('sign-in-form').addEventListener('submit', async (event) => {
   event.preventDefault();
   storePassword(event.target.elements.password.value);
   event.target.reset();
-  const accepted = await refreshView();
+  getElement('sign-in-error').hidden = true;
+  const answer = await refreshView();
+  const accepted = answer?.signedIn ?? false;
+  setContent('sign-in-error', accepted ? '' : describeSignInFailure(answer));
   getElement('sign-in-error').hidden = accepted;
   if (accepted) getElement('sign-in-dialog').close();
   else clearPassword();

@@ -1,15 +1,6 @@
-import { fetchResource } from './api.js';
-import {
-  createBadge,
-  createElement,
-  createError,
-  createFigure,
-  createNote,
-  createTable,
-  getElement,
-  setContent,
-} from './dom.js';
+import { createBadge, createElement, createFigure, createNote, createTable, getElement, setContent } from './dom.js';
 import { formatCount, formatMillis, formatNumber, formatState } from './format.js';
+import { Panel } from './panel.js';
 import { describeActivity, getLagSeverity, getStateSeverity } from './states.js';
 
 const LEDGER_COLUMNS = [
@@ -22,31 +13,21 @@ const LEDGER_COLUMNS = [
   ].map(([heading, property]) => [heading, (table) => formatNumber(table[property]), 'number']),
 ];
 
-/** The latest request for each panel. The answer to any other is discarded. */
-const latestRequests = new Map();
+const ROW_SEVERITIES = { delivered: 'good', absent: 'inactive' };
+
+const ledgerPanel = new Panel('ledger', 'ledger', createLedger);
+const exceptionPanel = new Panel('exceptions', 'exceptions', createExceptionList);
+const explanationPanel = new Panel('explanation', 'explain', createExplanation);
+
 /** The office whose row data is shown, or null. */
 let shownOfficeId = null;
-let shownExceptionCounts = '';
 
-/** Shows an API resource of the current office in the element with the given id. */
-async function loadPanel(id, resource, parameters, createContent) {
-  const request = fetchResource(resource, { office: shownOfficeId, ...parameters });
-  latestRequests.set(id, request);
-  const [{ value, reason }] = await Promise.allSettled([request]);
-  if (latestRequests.get(id) === request) {
-    latestRequests.delete(id);
-    getElement(id).replaceChildren(...(reason ? [createError(reason.message)] : createContent(value)));
-  }
-}
-
-function loadLedger() {
-  loadPanel('ledger', 'ledger', {}, (ledger) => {
-    setContent('table-names', ...ledger.tables.map(({ table }) => createElement('option', { value: table })));
-    return [
-      createNote(`${formatCount(ledger.rowCount, 'row')} at horizon ${formatNumber(ledger.horizon)}`),
-      createTable(LEDGER_COLUMNS, ledger.tables, 'The rules reach no table.'),
-    ];
-  });
+function createLedger(ledger) {
+  setContent('table-names', ...ledger.tables.map(({ table }) => createElement('option', { value: table })));
+  return [
+    createNote(`${formatCount(ledger.rowCount, 'row')} at horizon ${formatNumber(ledger.horizon)}`),
+    createTable(LEDGER_COLUMNS, ledger.tables, 'The rules reach no table.'),
+  ];
 }
 
 function createException(root) {
@@ -70,39 +51,42 @@ function createException(root) {
   );
 }
 
-function loadExceptions() {
-  loadPanel('exceptions', 'exceptions', {}, ({ entryCount, roots }) => {
-    if (entryCount === 0) return [createNote('No rows are parked, held or retained.')];
-    const omittedCount = roots.reduce((count, root) => count - 1 - root.dependentCount, entryCount);
-    return [
-      ...roots.map(createException),
-      omittedCount > 0
-        ? createNote(`${formatNumber(omittedCount)} more. To list them all, run: slicerelay parked list --json`)
-        : '',
-    ];
-  });
+function createExceptionList({ entryCount, roots }) {
+  if (entryCount === 0) return [createNote('No rows are parked, held or retained.')];
+  const omittedCount = roots.reduce((count, root) => count - 1 - root.dependentCount, entryCount);
+  return [
+    ...roots.map(createException),
+    omittedCount > 0
+      ? createNote(`${formatNumber(omittedCount)} more. To list them all, run: slicerelay parked list --json`)
+      : '',
+  ];
+}
+
+function createExplanation({ inSlice, lines, state, detail }) {
+  return [
+    createBadge(`${inSlice ? 'in the slice' : 'not in the slice'}, ${state}`, ROW_SEVERITIES[state] ?? 'warning'),
+    createElement('p', {}, detail),
+    createElement('ol', {}, ...lines.map((line) => createElement('li', {}, line))),
+  ];
 }
 
 /** Removes all row data from the page. */
 export function clearRowData() {
   shownOfficeId = null;
-  shownExceptionCounts = '';
-  latestRequests.clear();
-  for (const id of ['ledger', 'exceptions']) setContent(id, createNote('Loading.'));
-  setContent('explanation');
+  for (const panel of [ledgerPanel, exceptionPanel, explanationPanel]) panel.clearContent();
   getElement('explain-form').reset();
 }
 
-function renderRowData(office) {
-  if (office.office !== shownOfficeId) clearRowData();
-  shownOfficeId = office.office;
-  // A ledger count scans the whole slice, so it is not repeated at every refresh.
-  const counts = [office.state, office.parkedCount, office.heldCount, office.retainedCount].join();
-  if (counts !== shownExceptionCounts && latestRequests.size === 0) {
-    shownExceptionCounts = counts;
-    loadLedger();
-    loadExceptions();
+function renderRowData(office, source) {
+  if (office.office !== shownOfficeId) {
+    clearRowData();
+    shownOfficeId = office.office;
+    for (const panel of [ledgerPanel, exceptionPanel]) panel.showQuery({ office: shownOfficeId });
   }
+  const ledgerVersion = [office.exceptionListId, office.state, office.position.horizon].join();
+  exceptionPanel.refreshContent(office.exceptionListId);
+  ledgerPanel.refreshContent(ledgerVersion);
+  explanationPanel.refreshContent(`${ledgerVersion},${source.horizon}`);
 }
 
 export function renderOfficePage({ fleet, signedIn }, officeId) {
@@ -125,7 +109,7 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
     ),
     createFigure(
       'Lag',
-      formatMillis(office.lagMillis),
+      office.relay ? formatMillis(office.lagMillis) : '–',
       `at horizon ${formatNumber(office.position.horizon)}`,
       getLagSeverity(office.lagMillis),
     ),
@@ -139,18 +123,10 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
     createFigure('Held', formatNumber(office.heldCount), 'waiting for a parent'),
     createFigure('Retained', formatNumber(office.retainedCount), 'still referenced'),
   );
-  if (signedIn) renderRowData(office);
+  if (signedIn) renderRowData(office, fleet.source);
 }
-
-getElement('reload-ledger').addEventListener('click', () => {
-  loadLedger();
-  loadExceptions();
-});
 
 getElement('explain-form').addEventListener('submit', (event) => {
   event.preventDefault();
-  loadPanel('explanation', 'explain', Object.fromEntries(new FormData(event.target)), ({ inSlice, lines }) => [
-    inSlice ? createBadge('in the slice', 'good') : createBadge('not in the slice', 'inactive'),
-    createElement('ol', {}, ...lines.map((line) => createElement('li', {}, line))),
-  ]);
+  explanationPanel.showQuery({ office: shownOfficeId, ...Object.fromEntries(new FormData(event.target)) });
 });

@@ -2,13 +2,15 @@ import { createElement } from './dom.js';
 import { formatCount, formatMillis, formatNumber } from './format.js';
 
 const HIGH_LAG_MILLIS = 10_000;
-const VISIBLE_TRANSFER_LAG_MILLIS = 1000;
 
 const STATE_SEVERITIES = {
   foreign_history: 'bad',
+  duplicated: 'bad',
+  needs_upgrade: 'bad',
   failing: 'bad',
   disconnected: 'bad',
   down: 'bad',
+  paused: 'bad',
   silent: 'warning',
   not_ready: 'warning',
   loading: 'busy',
@@ -30,20 +32,22 @@ export function getLagSeverity(lagMillis) {
 }
 
 export function getOfficeSeverity(office) {
-  const degraded = office.parkedCount + office.heldCount > 0 || office.lagMillis >= HIGH_LAG_MILLIS;
+  const degraded =
+    office.parkedCount + office.heldCount + office.retainedCount > 0 || office.lagMillis >= HIGH_LAG_MILLIS;
   return office.state === 'live' && degraded ? 'warning' : getStateSeverity(office.state);
 }
 
 /** Returns the office's error, silence or transfer progress, or an empty string. */
 export function describeActivity(office) {
-  if (office.error) return office.error;
+  if (office.state === 'duplicated') return 'Several processes use this office id.';
+  if (office.error) return office.running ? office.error : `Last error: ${office.error}`;
   if (office.silenceMillis > 0) return `Silent for ${formatMillis(office.silenceMillis)}`;
-  if (office.expectedRowCount > 0 && (office.state !== 'live' || office.lagMillis >= VISIBLE_TRANSFER_LAG_MILLIS)) {
+  if (office.expectedRowCount > 0 && office.state !== 'live') {
     return createElement(
       'span',
       {},
       createElement('progress', { value: office.sentRowCount, max: office.expectedRowCount }),
-      `${formatNumber(office.sentRowCount)} of ${formatCount(office.expectedRowCount, 'row')} sent`,
+      `${formatNumber(office.sentRowCount)} of ${formatCount(office.expectedRowCount, 'row')} sent, none applied yet`,
     );
   }
   return office.repairedRowCount > 0 ? `Audits repaired ${formatCount(office.repairedRowCount, 'row')}` : '';

@@ -1,9 +1,10 @@
 package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.Installer;
-import dev.slicerelay.closure.RowExplanation;
+import dev.slicerelay.delivery.ConfirmedPosition;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesFile;
@@ -14,6 +15,7 @@ import dev.slicerelay.testkit.Database;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A relay whose state and sessions a test sets. Every office's slice is the row {@code branch(1)}. */
@@ -39,11 +41,12 @@ public final class FakeRelay implements RelayOperations {
     }
 
     /** Sets the session of office 1. */
-    public void setSession(Position position, long rowCount, String error) {
+    public void setSession(Position position, long rowCount, String error, Warning... warnings) {
         sessions = List.of(new SessionStatus(
                 "1",
+                1,
                 SessionStatus.Phase.LIVE,
-                new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, error),
+                new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, error, List.of(warnings)),
                 position,
                 0,
                 0,
@@ -67,6 +70,17 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
+    public Optional<ConfirmedPosition> findConfirmedPosition() {
+        return Optional.of(new ConfirmedPosition(Position.NONE, System.nanoTime()))
+                .filter(_ -> ready);
+    }
+
+    @Override
+    public Position skipUnrelatedHorizons(String officeId, Position position) {
+        return position;
+    }
+
+    @Override
     public boolean retryParked(String officeId) {
         return !sessions.isEmpty();
     }
@@ -82,8 +96,8 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
-    public RowExplanation explainRow(String officeId, String table, List<String> key) {
-        return new RowExplanation(key.equals(List.of("1")), List.of(table + key));
+    public RowStatus explainRow(String officeId, String table, List<String> key) {
+        return new RowStatus(key.equals(List.of("1")), List.of(table + key), RowStatus.State.UNKNOWN, "");
     }
 
     @Override

@@ -81,6 +81,33 @@ final class StatePublisherTest {
     }
 
     @Test
+    void relayStaysUpWhenItsRowPredatesItsConnection() throws SQLException {
+        // This is how the row looks once the source's clock has stepped back.
+        database.execute("UPDATE slicerelay.relay_state SET updated_at = updated_at - interval '10 minutes'");
+
+        assertThat(FleetStatus.read(source).relays())
+                .extracting(RelayStatus::state)
+                .containsExactly(RelayStatus.State.READY);
+        assertThat(readOffice().connected()).isTrue();
+    }
+
+    @Test
+    void laterSessionWinsAfterTheClockHasSteppedBack() throws SQLException {
+        publisher.close();
+        waitForOffice(office -> !office.connected());
+        database.execute("UPDATE slicerelay.office_state SET connected_at = connected_at + interval '10 minutes'");
+        FakeRelay laterRelay = new FakeRelay();
+        laterRelay.setSession(Position.NONE, 2, "");
+        try (var _ = startPublisher("second", laterRelay)) {
+            waitForOffice(OfficeStatus::connected);
+            laterRelay.removeSession();
+            waitForOffice(office -> !office.connected());
+
+            assertThat(readOffice().rowCount()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void onlyACompleteListReplacesThePreviousOne() throws SQLException {
         storePage(publisher, true, true, "old");
         storePage(publisher, true, false, "abandoned");

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.slicerelay.admin.FakeRelay;
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.Source;
@@ -55,7 +56,11 @@ final class ConsoleServerTest {
         source = FakeRelay.installSource(PostgresServer.getShared().createDatabase());
         authenticator = Authenticator.start(source);
         authorization = "Bearer " + authenticator.getSettings().adminPassword();
-        relay.setSession(Position.NONE, 5, ERROR);
+        relay.setSession(
+                Position.NONE,
+                5,
+                ERROR,
+                new Warning(Warning.Kind.FOREIGN_KEY_UNMET, "A row of payroll has no parent."));
         publisher = new StatePublisher(source, address);
         publisher.start(relay);
         server = ConsoleServer.start(address, source, authenticator, relay, publisher.getStatistics());
@@ -72,7 +77,11 @@ final class ConsoleServerTest {
         }
         await().atMost(TIMEOUT)
                 .until(() -> sendRequest("/api/fleet", authorization).body().contains(ERROR));
-        assertThat(sendRequest("/api/fleet", "").body()).contains("failing").doesNotContain("Aino");
+        assertThat(sendRequest("/api/fleet", "").body())
+                .contains("failing", "foreign_key_unmet")
+                .doesNotContain("Aino", "payroll");
+        assertThat(sendRequest("/api/fleet", authorization).body())
+                .contains("Office 1: A row of payroll", "\"officeCounts\":{\"failing\":1}");
     }
 
     @Test
@@ -109,6 +118,8 @@ final class ConsoleServerTest {
         assertThat(metrics)
                 .contains(
                         "slicerelay_delivered_rows_total 40",
+                        "slicerelay_warnings{kind=\"foreign_key_unmet\"} 1",
+                        "slicerelay_warnings{kind=\"table_awaits_init\"} 0",
                         "slicerelay_delivery_lag_seconds_bucket{le=\"0.05\"} 0",
                         "slicerelay_delivery_lag_seconds_bucket{le=\"0.1\"} 1");
         String rules = Files.readString(Path.of("../cli/src/main/dist/prometheus/alerts.yml"));

@@ -32,16 +32,27 @@ final class ConsoleBrowserTest {
             signIn(browser);
             checkOfficePage(browser);
 
+            office.getDatabase().execute(formatRefusingTrigger("refuse_again", "another reason"));
             office.getDatabase().execute("DROP TRIGGER refuse_kind");
+            cluster.runHelperCommand("parked", "retry", "--office", "2").requireSuccess();
+            browser.waitForText("#exceptions", "another reason");
+            browser.waitForText("#explanation", "another reason");
+
+            office.getDatabase().execute("DROP TRIGGER refuse_again");
             cluster.runCommand("parked", "retry", "--office", "2").requireSuccess();
             browser.waitForText("#exceptions", "No rows are parked");
             browser.waitForText("#ledger", "price 2 0 0 0");
+            browser.waitForText("#explanation .good", "delivered");
+            checkUndeliveredRow(browser, office);
             assertThat(browser.readErrors()).isEmpty();
 
             cluster.runCommand("console-password", "--rotate").requireSuccess();
             browser.waitForText("#sign-in-notice", "Sign in");
             cluster.getRelays().getFirst().kill();
             browser.waitForText("#problems", "does not answer");
+            browser.findElement("#sign-in").click();
+            browser.findElement("[name=password]").sendKeys("any\n");
+            browser.waitForText("#sign-in-error", "does not answer");
         }
     }
 
@@ -54,11 +65,24 @@ final class ConsoleBrowserTest {
         cluster.startOffice("1", DatabaseKind.SQLITE);
         OfficeProcess office = cluster.startOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
-        office.getDatabase()
-                .execute("CREATE TRIGGER refuse_kind BEFORE INSERT ON kind WHEN NEW.id = 1 BEGIN SELECT RAISE(ABORT, '"
-                        + MARKUP + "'); END");
+        office.getDatabase().execute(formatRefusingTrigger("refuse_kind", MARKUP));
         fixture.commitSql("INSERT INTO branch_list VALUES (2, 1)");
         return office;
+    }
+
+    private static String formatRefusingTrigger(String name, String message) {
+        return "CREATE TRIGGER " + name + " BEFORE INSERT ON kind WHEN NEW.id = 1 BEGIN SELECT RAISE(ABORT, '" + message
+                + "'); END";
+    }
+
+    private void checkUndeliveredRow(Browser browser, OfficeProcess office) {
+        office.kill();
+        fixture.commitSql("DELETE FROM branch_list");
+        browser.waitForText("#explanation .warning", "not in the slice, undelivered");
+        Object textWhileWaiting = browser.driver()
+                .executeScript(
+                        "document.getElementById('explain-form').requestSubmit(); return document.getElementById('explanation').textContent");
+        assertThat(textWhileWaiting).isEqualTo("Loading.");
     }
 
     private void checkFleetPage(Browser browser) throws IOException {
@@ -93,7 +117,8 @@ final class ConsoleBrowserTest {
         browser.waitForText("#explanation", MARKUP, "is not replicated");
         assertThat(browser.readErrors()).singleElement().asString().contains("400");
         browser.findElement("#exceptions button").click();
-        browser.waitForText("#explanation", "in the slice", "branch_list");
+        browser.waitForText("#explanation", "in the slice, parked", "branch_list");
+        assertThat(browser.countElements("#explanation .good")).isZero();
         browser.saveScreenshot("office");
     }
 }

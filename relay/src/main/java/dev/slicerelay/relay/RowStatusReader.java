@@ -1,0 +1,80 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.OfficeExceptions;
+import dev.slicerelay.admin.RowStatus;
+import dev.slicerelay.admin.RowStatus.State;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.closure.RowExplanation;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.PastSliceScanner;
+import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Determines from the ledger and the reported exceptions what an office holds of one row. */
+record RowStatusReader(Source source, Ledger ledger, String officeId, int tableIndex) {
+    RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
+        Optional<ExceptionEntry> exception = findException(key);
+        State state = exception.isPresent()
+                ? State.valueOf(exception.orElseThrow().state().name())
+                : readLedgerState(key, explanation.inSlice());
+        String detail = switch (state) {
+            case DELIVERED -> "The office has the current version of the row.";
+            case ABSENT -> "The office does not have the row.";
+            case UNDELIVERED ->
+                explanation.inSlice()
+                        ? "The office has not yet applied the current version of the row."
+                        : "The office has not yet applied the removal of the row.";
+            case PARKED, HELD, RETAINED ->
+                "The row is " + state.name().toLowerCase(Locale.ROOT) + " at the office: "
+                        + exception.orElseThrow().reason();
+            case UNKNOWN ->
+                "This relay cannot tell whether the office is current in the row; 'slicerelay status' shows the state of both.";
+        };
+        return new RowStatus(explanation.inSlice(), explanation.lines(), state, detail);
+    }
+
+    private Optional<ExceptionEntry> findException(byte[] key) throws SQLException {
+        Table table = ledger.getSchema().getTable(tableIndex);
+        List<String> keyValues = PostgresText.formatKey(table, key);
+        List<ExceptionEntry> matches = new ArrayList<>();
+        OfficeExceptions.scanEntries(source, officeId, (_, entry) -> {
+            if (entry.key().equals(keyValues) && entry.table().equals(table.getDisplayName())) {
+                matches.add(entry);
+            }
+        });
+        return matches.stream().findFirst();
+    }
+
+    private State readLedgerState(byte[] key, boolean inSlice) throws SQLException {
+        FleetStatus fleet = FleetStatus.read(source);
+        Position position = fleet.getPosition(officeId);
+        if (position.equals(Position.NONE)) {
+            return inSlice ? State.UNDELIVERED : State.ABSENT;
+        } else if (fleet.source().blocked() || !Installation.readHistory(source).containsPosition(position)) {
+            return State.UNKNOWN;
+        }
+        AtomicBoolean held = new AtomicBoolean();
+        boolean scanned = PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (table, heldKey) -> {
+            if (table == tableIndex && !held.get() && Arrays.equals(heldKey.get(), key)) {
+                held.set(true);
+            }
+        });
+        if (!scanned) {
+            return State.UNKNOWN;
+        } else if (!held.get()) {
+            return inSlice ? State.UNDELIVERED : State.ABSENT;
+        }
+        return ledger.isRowCurrent(officeId, tableIndex, key, position.horizon()) ? State.DELIVERED : State.UNDELIVERED;
+    }
+}
