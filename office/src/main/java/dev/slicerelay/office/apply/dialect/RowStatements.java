@@ -22,6 +22,12 @@ public interface RowStatements {
 
     ValueCodec getCodec();
 
+    /**
+     * Keeps the statements of local triggers from changing the replicated rows and columns of {@code tables} in this
+     * transaction. No column may be altered afterwards.
+     */
+    void guardReplicatedValues(List<BoundTable> tables) throws SQLException;
+
     int insertRows(BoundTable table, RowBatch rows) throws SQLException;
 
     /**

@@ -69,6 +69,11 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
+        PostgresTriggerGuard.createGuards(dialect.getSession(), tables);
+    }
+
+    @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
         insertedRowCount += rows.size();
         return executeUpdate(getWrite(table, Operation.INSERT, List.of()), rows);

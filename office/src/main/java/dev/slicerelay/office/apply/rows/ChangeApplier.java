@@ -73,6 +73,11 @@ public final class ChangeApplier {
                         ? dialect.makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+        if (schema.getTables().stream()
+                .anyMatch(table ->
+                        table.getLocal().hasTriggers() || table.getLocal().hasRules())) {
+            dialect.getRowStatements().guardReplicatedValues(schema.getTables());
+        }
     }
 
     public ChangeWriter getWriter() {

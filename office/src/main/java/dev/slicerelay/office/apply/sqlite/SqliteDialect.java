@@ -290,6 +290,7 @@ final class SqliteDialect implements Dialect {
         if (maxOrphanCount.isPresent() && orphans.countAllOrphans() > maxOrphanCount.getAsLong()) {
             throw new RejectedWriteException("FOREIGN KEY constraint failed");
         }
+        rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
         permit.releasePermit();
         session.executeUpdate("COMMIT");

@@ -37,6 +37,7 @@ final class SqliteRowStatements implements RowStatements {
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final LoadPermit permit;
+    private final SqliteTriggerGuard guard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
     private boolean sortsInParallel;
@@ -51,6 +52,7 @@ final class SqliteRowStatements implements RowStatements {
         this.dialect = dialect;
         session = dialect.getSession();
         this.codec = codec;
+        guard = new SqliteTriggerGuard(session);
     }
 
     /** Makes every write override the conflict clauses of the tables that its triggers write to. */
@@ -75,8 +77,18 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
+        guard.createGuards(tables);
+    }
+
+    /** Must precede the commit. */
+    void dropGuards() throws SQLException {
+        guard.dropGuards();
+    }
+
+    @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
-        return executeRows(getStatements(table).getInsert(false), rows, !table.hasSecondaryIndexes());
+        return executeRows(table, getStatements(table).getInsert(false), rows, !table.hasSecondaryIndexes());
     }
 
     /** A multi-row statement journals each page that it changes, and a secondary index adds a page per row. */
@@ -84,15 +96,15 @@ final class SqliteRowStatements implements RowStatements {
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
         admitWrites(rows);
         if (staging != null) {
-            return executeRows(staging.getStatements().getInsert(true), rows, true);
+            return executeRows(table, staging.getStatements().getInsert(true), rows, true);
         }
-        return executeRows(getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
+        return executeRows(table, getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
     }
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
         admitWrites(rows);
-        return executeRows(getStatements(table).getUpdate(columns), rows, false);
+        return executeRows(table, getStatements(table).getUpdate(columns), rows, false);
     }
 
     @Override
@@ -102,7 +114,7 @@ final class SqliteRowStatements implements RowStatements {
         for (int index = 0; index < keys.size(); index++) {
             hasNull |= keys.getRow(index).isNull(0);
         }
-        return executeRows(getStatements(table).getDelete(), keys, !hasNull);
+        return executeRows(table, getStatements(table).getDelete(), keys, !hasNull);
     }
 
     /** Without triggers, an insert that violates a constraint has no effect, so the rows can share one savepoint. */
@@ -143,9 +155,14 @@ final class SqliteRowStatements implements RowStatements {
         PreparedStatement statement = session.prepareStatement(
                 prefix + "(SELECT NULL AS _slicerelay_input)" + formatCondition(matches) + suffix);
         int rowCount = 0;
-        for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-            bindMatches(statement, matches, rows.getRow(rowIndex));
-            rowCount += statement.executeUpdate();
+        guard.beginStatement(-1);
+        try {
+            for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+                bindMatches(statement, matches, rows.getRow(rowIndex));
+                rowCount += statement.executeUpdate();
+            }
+        } finally {
+            guard.endStatement();
         }
         return rowCount;
     }
@@ -204,7 +221,25 @@ final class SqliteRowStatements implements RowStatements {
         return statements;
     }
 
-    private int executeRows(Template template, RowBatch rows, boolean allowsGroups) throws SQLException {
+    private int executeGuarded(BoundTable table, Template template, RowBatch rows) throws SQLException {
+        PreparedStatement statement = session.prepareStatement(template.sql);
+        int rowCount = 0;
+        try {
+            for (int index = 0; index < rows.size(); index++) {
+                guard.beginStatement(table.getIndex());
+                rowCount += executeRange(statement, template, rows, index, index + 1, 1);
+            }
+        } finally {
+            guard.endStatement();
+        }
+        return rowCount;
+    }
+
+    private int executeRows(BoundTable table, Template template, RowBatch rows, boolean allowsGroups)
+            throws SQLException {
+        if (table.getLocal().hasTriggers()) {
+            return executeGuarded(table, template, rows);
+        }
         int groupRowCount = template.groupRowCount;
         int groupsEnd = allowsGroups && groupRowCount > 1 ? rows.size() - rows.size() % groupRowCount : 0;
         int count =

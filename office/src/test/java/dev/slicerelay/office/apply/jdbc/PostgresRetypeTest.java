@@ -186,6 +186,7 @@ class PostgresRetypeTest {
                 "COMMENT ON CONSTRAINT \"Local key\" ON note IS 'it''s local'",
                 "INSERT INTO note VALUES (1)");
         office.addRefusal("item", "INSERT", "true");
+        office.deliverChanges();
         String objectsQuery = """
                 SELECT conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')
                 FROM pg_constraint WHERE 'item'::regclass IN (conrelid, confrelid)

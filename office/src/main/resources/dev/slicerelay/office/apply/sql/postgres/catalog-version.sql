@@ -4,7 +4,8 @@
 SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
         + (SELECT coalesce(sum(coalesce(pg_relation_filenode(tgrelid)::bigint, 0)
                 + (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = own.tgrelid AND attnum > 0)
-                + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal)), 0)
+                + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal
+                    AND tgname !~ '^.?_slicerelay_(guard|truncate)$')), 0)
             FROM pg_trigger own WHERE tgname = '_slicerelay_notify')
         + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1')
         + (SELECT coalesce(sum(inhrelid::bigint), 0) FROM pg_inherits

@@ -1,0 +1,58 @@
+package dev.slicerelay.office.apply.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Triggers that discard what the statements of local triggers write to replicated columns in the office's session. A guard
+ * stays when it is no longer needed, because DROP TRIGGER would block readers.
+ */
+final class PostgresTriggerGuard {
+    private static final String MISSING_GUARDS = SqlText.loadResource("postgres/missing-guards");
+    private static final String FUNCTION_BODY = SqlText.loadResource("postgres/guard-function");
+    private static final String CONDITION =
+            " WHEN (pg_trigger_depth() > 0 AND current_setting('slicerelay.applying', true) = 'on')";
+
+    private record Guard(BoundTable table, String triggerName) {}
+
+    private PostgresTriggerGuard() {}
+
+    /** Creates each guard of {@code tables} that is missing, disabled or made for other columns. */
+    static void createGuards(SqlSession session, List<BoundTable> tables) throws SQLException {
+        List<Guard> guards = session.queryList(
+                MISSING_GUARDS,
+                result -> new Guard(tables.get(result.getInt(1) - 1), result.getString(2)),
+                tables.stream().map(BoundTable::getSqlName).toArray(String[]::new),
+                tables.stream().map(PostgresTriggerGuard::formatFunctionName).toArray(String[]::new));
+        for (Guard guard : guards) {
+            String function = formatFunctionName(guard.table()) + "()";
+            String table = guard.table().getSqlName();
+            String action = CONDITION + " EXECUTE FUNCTION " + function;
+            session.executeSql("CREATE OR REPLACE FUNCTION " + function + " RETURNS trigger LANGUAGE plpgsql AS "
+                    + new PostgresLocalValueSyntax().quoteLiteral(formatBody(guard.table())));
+            session.executeSql("CREATE OR REPLACE TRIGGER " + SqlText.quoteName(guard.triggerName())
+                    + " BEFORE INSERT OR UPDATE OR DELETE ON " + table + " FOR EACH ROW" + action);
+            session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_truncate BEFORE TRUNCATE ON " + table + action);
+        }
+    }
+
+    private static String formatFunctionName(BoundTable table) {
+        return "_slicerelay_guard_"
+                + Long.toHexString(Hashing.hashBytes(formatBody(table).getBytes(UTF_8)));
+    }
+
+    private static String formatBody(BoundTable table) {
+        return FUNCTION_BODY.replace(
+                "%s",
+                SqlText.joinEach(
+                        table.getWritableColumns(),
+                        " ",
+                        column -> "new." + table.getSqlColumn(column) + " := old." + table.getSqlColumn(column) + ";"));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.Function;
+
+/**
+ * Temporary triggers that discard what local triggers write to the replicated columns of other rows. They exist for one
+ * transaction, in the office's connection only. {@code ChangeWriter} reads back the row that is being written.
+ *
+ * <p>SQLite does not tell a trigger its depth. But a temporary trigger fires before the others, so in a statement that writes
+ * one row, the first row that a guard sees in that table is the statement's own.
+ */
+final class SqliteTriggerGuard {
+    private static final String FUNCTION_NAME = "_slicerelay_is_other_row";
+    private static final String IGNORE_ROW = "SELECT RAISE(IGNORE)";
+    private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^.*?\\bBEGIN\\b");
+    private static final Pattern QUOTES = Pattern.compile("[\"'`]+");
+
+    private final SqlSession session;
+    private final List<String> triggerNames = new ArrayList<>();
+    private boolean hasFunction;
+    private boolean inStatement;
+    private int writtenTable;
+    private @Nullable String writtenRow;
+
+    SqliteTriggerGuard(SqlSession session) {
+        this.session = session;
+    }
+
+    /** Guards those of {@code tables} that the body of a trigger names. */
+    void createGuards(List<BoundTable> tables) throws SQLException {
+        dropGuards();
+        createFunction();
+        String bodies = replaceQuotes(String.join(
+                " ",
+                session.queryList(
+                        "SELECT sql FROM sqlite_schema WHERE type = 'trigger'",
+                        result -> TRIGGER_HEADER.matcher(result.getString(1)).replaceFirst(""))));
+        for (BoundTable table : tables) {
+            String name =
+                    Pattern.quote(replaceQuotes(table.getLocal().name().name()).strip());
+            if (Pattern.compile("(?i)(?<!\\w)" + name + "(?!\\w)")
+                    .matcher(bodies)
+                    .find()) {
+                guardTable(table);
+            }
+        }
+    }
+
+    void dropGuards() throws SQLException {
+        for (String name : triggerNames) {
+            session.executeSql("DROP TRIGGER IF EXISTS temp." + name);
+        }
+        triggerNames.clear();
+    }
+
+    /** Precedes a statement that writes one row of the table at {@code tableIndex}, or only local columns if that is -1. */
+    void beginStatement(int tableIndex) {
+        inStatement = true;
+        writtenTable = tableIndex;
+        writtenRow = null;
+    }
+
+    void endStatement() {
+        inStatement = false;
+    }
+
+    private boolean isOtherRow(int tableIndex, String row) {
+        if (tableIndex == writtenTable && writtenRow == null) {
+            writtenRow = row;
+        }
+        return inStatement && (tableIndex != writtenTable || !row.equals(writtenRow));
+    }
+
+    private void createFunction() throws SQLException {
+        if (!hasFunction) {
+            Function.create(session.getConnection(), FUNCTION_NAME, new Function() {
+                @Override
+                protected void xFunc() throws SQLException {
+                    result(isOtherRow(value_int(0), value_text(1)) ? 1 : 0);
+                }
+            });
+            hasFunction = true;
+        }
+    }
+
+    private void guardTable(BoundTable bound) throws SQLException {
+        Table table = bound.getTable();
+        List<String> key = SqlText.getColumnNames(table, table.keyColumns());
+        List<String> localColumns = bound.getLocal().listLocalColumns(table);
+        String changesReplicated = formatChanged(SqlText.getColumnNames(table, bound.getWritableColumns()));
+        String changesLocal = formatChanged(localColumns);
+        String oldRow = formatRow("old", key);
+
+        createTrigger(bound, "BEFORE INSERT", formatRow("new", key), "1", IGNORE_ROW);
+        createTrigger(bound, "BEFORE DELETE", "'-' || " + oldRow, "1", IGNORE_ROW);
+        createTrigger(bound, "BEFORE UPDATE", oldRow, changesReplicated + " AND NOT " + changesLocal, IGNORE_ROW);
+        if (localColumns.isEmpty()) {
+            return;
+        }
+        createTrigger(
+                bound,
+                "BEFORE UPDATE",
+                oldRow,
+                changesReplicated + " AND " + changesLocal,
+                "UPDATE " + bound.getSqlName() + " SET " + formatEach(localColumns, "# = new.#", ", ") + " WHERE "
+                        + formatEach(key, "# IS old.#", " AND ") + "; " + IGNORE_ROW);
+        // The previous trigger does not fire recursively, for the local triggers of its own update.
+        createTrigger(
+                bound,
+                "AFTER UPDATE",
+                oldRow,
+                changesReplicated,
+                "SELECT RAISE(ABORT, 'a local trigger changes a replicated column of another row')");
+    }
+
+    private void createTrigger(BoundTable table, String event, String row, String condition, String body)
+            throws SQLException {
+        String name = "_slicerelay_guard_" + triggerNames.size();
+        triggerNames.add(name);
+        session.executeSql("CREATE TEMP TRIGGER " + name + " " + event + " ON main." + table.getSqlName()
+                + " WHEN CASE WHEN " + FUNCTION_NAME + "(" + table.getIndex() + ", " + row + ") THEN " + condition
+                + " END BEGIN " + body + "; END");
+    }
+
+    private static String formatRow(String alias, List<String> key) {
+        return formatEach(key, "quote(" + alias + ".#)", " || ',' || ");
+    }
+
+    private static String formatChanged(List<String> columns) {
+        return columns.isEmpty()
+                ? "0"
+                : "((" + formatEach(columns, "new.# COLLATE BINARY", ", ") + ") IS NOT ("
+                        + formatEach(columns, "old.#", ", ") + "))";
+    }
+
+    /** Repeats {@code template} for each of {@code columns}, whose quoted name replaces {@code #}. */
+    private static String formatEach(List<String> columns, String template, String delimiter) {
+        return SqlText.joinEach(columns, delimiter, column -> template.replace("#", SqlText.quoteName(column)));
+    }
+
+    private static String replaceQuotes(String sql) {
+        return QUOTES.matcher(sql).replaceAll(" ");
+    }
+}

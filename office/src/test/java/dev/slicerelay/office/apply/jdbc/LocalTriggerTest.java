@@ -1,0 +1,111 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Local triggers that write to replicated tables during a delivery. */
+class LocalTriggerTest extends OfficeTestBase {
+    private static final String PRICE = "price: id bigint; product_id bigint > product.id";
+
+    @BeforeEach
+    void loadProducts() {
+        office.setSchema(TestSchemas.parseSchema("product: id bigint; price_count bigint; version bigint", PRICE));
+        office.deliverChanges("+product|1|0|1", "+product|2|0|1");
+        office.deliverChanges();
+    }
+
+    @Test
+    void countsADeliveredRowOnce() throws SQLException {
+        addTrigger("price", "INSERT", "UPDATE product SET price_count = price_count + 1 WHERE id = new.product_id");
+        addTrigger("price", "DELETE", "UPDATE product SET price_count = price_count - 1 WHERE id = old.product_id");
+        auditOffice();
+
+        office.deliverChanges("~product|1|2|1", "+price|1|1", "+price|2|1");
+        assertThat(office.queryRows("SELECT price_count FROM product ORDER BY id"))
+                .containsExactly("2", "0");
+
+        office.deliverChanges("~product|1|1|1", "-price|1");
+        assertThat(office.queryRows("SELECT price_count FROM product ORDER BY id"))
+                .containsExactly("1", "0");
+        assertThat(office.queryRows("SELECT id FROM price")).containsExactly("2");
+
+        office.executeSql("INSERT INTO price VALUES (3, 2)");
+        assertThat(office.queryRows("SELECT price_count FROM product WHERE id = 2"))
+                .as("the trigger's effect in another connection")
+                .containsExactly("1");
+    }
+
+    @Test
+    void keepsTheLocalEffectsOfAChainOfTriggers() throws SQLException {
+        office.executeSql("ALTER TABLE product ADD arrivals bigint DEFAULT 0", "CREATE TABLE log (product_id bigint)");
+        addTrigger("price", "INSERT", "INSERT INTO log VALUES (new.product_id)");
+        addTrigger(
+                "log",
+                "INSERT",
+                "UPDATE product SET price_count = 9, arrivals = arrivals + 1 WHERE id = new.product_id");
+        if (engine == TestOffice.Engine.SQLITE) {
+            addTrigger("product", "UPDATE", "UPDATE product SET version = version + 1 WHERE id = new.id");
+        } else {
+            office.executeSql(
+                    "CREATE FUNCTION increment_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.version = old.version + 1; RETURN new; END'",
+                    "CREATE TRIGGER \"версия\" BEFORE UPDATE ON product FOR EACH ROW EXECUTE FUNCTION increment_version()");
+        }
+        office.deliverChanges("+price|1|1", "+price|2|1");
+
+        assertThat(office.queryRows("SELECT * FROM product ORDER BY id")).containsExactly("1|0|1|2", "2|0|1|0");
+        assertThat(office.queryRows("SELECT * FROM log")).containsExactly("1", "1");
+    }
+
+    @Test
+    void ignoresInsertsAndDeletesOfOtherRows() throws SQLException {
+        addTrigger(
+                "price",
+                "INSERT",
+                "DELETE FROM price WHERE id < new.id; INSERT INTO product VALUES (new.id + 9, 0, 0)");
+        addTrigger("price", "DELETE", "INSERT INTO price VALUES (old.id, 1); DELETE FROM product WHERE id = 2");
+        auditOffice();
+
+        office.deliverChanges(
+                IntStream.range(0, 300).mapToObj(id -> "+price|" + id + "|1").toList());
+        assertThat(office.queryRows("SELECT id FROM price")).hasSize(300);
+
+        office.deliverChanges(
+                IntStream.range(0, 300).mapToObj(id -> "-price|" + id).toList());
+        assertThat(office.queryRows("SELECT id FROM price")).isEmpty();
+        assertThat(office.queryRows("SELECT id FROM product ORDER BY id")).containsExactly("1", "2");
+    }
+
+    @Test
+    void protectsValuesInAndAfterAMigration() throws SQLException {
+        addTrigger("price", "INSERT", "UPDATE product SET price_count = price_count + 1");
+        office.deliverChanges("~product|1|1|1", "+price|1|1");
+        office.setSchema(TestSchemas.parseSchema(
+                "product: code bigint; price_count numeric(10,2); parent#4 bigint > product.code",
+                "price: id bigint; product_id bigint > product.code"));
+        office.reconcileRows("product|1|2.00|null", "price|1|1", "price|2|1");
+        office.reconcileRows("product|1|3.00|null", "price|1|1", "price|2|1", "price|3|1");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT * FROM product"))
+                .singleElement()
+                .asString()
+                .matches("1\\|3(.00)?\\|null");
+    }
+
+    private void addTrigger(String table, String event, String statements) throws SQLException {
+        String name = "after_" + table + "_" + event;
+        String prefix = "CREATE TRIGGER " + name + " AFTER " + event + " ON " + table + " FOR EACH ROW ";
+        if (engine == TestOffice.Engine.SQLITE) {
+            office.executeSql(prefix + "BEGIN " + statements + "; END");
+        } else {
+            office.executeSql(
+                    "CREATE FUNCTION " + name + "() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + statements
+                            + "; RETURN NULL; END $$",
+                    prefix + "EXECUTE FUNCTION " + name + "()");
+        }
+    }
+}
