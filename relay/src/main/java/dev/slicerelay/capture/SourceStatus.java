@@ -35,9 +35,8 @@ public record SourceStatus(
     public record OpenTransaction(int pid, Duration age) {}
 
     public static SourceStatus read(Source source) throws SQLException {
+        String blockedReason = findBlockedReason(source);
         try (Connection connection = source.getConnection()) {
-            Installation.readRules(connection);
-            String blockedReason = Horizons.readCandidate(connection).isPresent() ? null : findBlockedReason(source);
             History history = Installation.readHistory(connection);
             return Sql.queryOneRow(
                     connection,
@@ -60,7 +59,14 @@ public record SourceStatus(
         return Duration.of(Math.max(0, row.getLong(label)), ChronoUnit.MICROS);
     }
 
+    /** Uses one connection at a time, because a pooler may have only one backend. */
     private static @Nullable String findBlockedReason(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            Installation.readRules(connection);
+            if (Horizons.readCandidate(connection).isPresent()) {
+                return null;
+            }
+        }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);
             Definition definition =
