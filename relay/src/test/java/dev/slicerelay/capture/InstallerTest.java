@@ -46,6 +46,38 @@ class InstallerTest {
     }
 
     @Test
+    void migrationKeepsUnreadRecordsAndWaitsForNoWriter() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        try (TestFeed feed = TestFeed.start(database);
+                Connection writer = database.connect()) {
+            feed.stopFeed();
+            database.execute(
+                    "UPDATE unit SET name = 'unread' WHERE id = 1; UPDATE slicerelay.installation SET format_version = 3");
+            writer.setAutoCommit(false);
+            Sql.executeUpdate(writer, "UPDATE unit SET name = 'open' WHERE id = 2");
+            assertThatThrownBy(() -> Installation.requireInstalled(feed.source))
+                    .hasMessageContainingAll("version 3", "slicerelay init");
+
+            TestFeed.installRules(database, TestFeed.formatRules("unit"));
+
+            Sql.executeUpdate(writer, "INSERT INTO unit VALUES (3, 's', 'later')");
+            writer.commit();
+            feed.resumeFeed();
+            feed.assertCopies();
+            assertThat(feed.getRows("unit")).containsExactly("1|s|unread", "2|s|open", "3|s|later");
+        }
+    }
+
+    @Test
+    void refusesSchemaOfLaterRelease() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        database.execute("UPDATE slicerelay.installation SET format_version = 99");
+
+        assertThatThrownBy(() -> TestFeed.installRules(database, TestFeed.formatRules("unit")))
+                .hasMessageContainingAll("version 99", "use the release that installed it");
+    }
+
+    @Test
     void leavesForeignSchemaOfTheSameName() throws SQLException {
         database.execute("CREATE SCHEMA slicerelay");
         assertThatThrownBy(() -> TestFeed.installRules(database, TestFeed.formatRules("unit")))

@@ -73,7 +73,7 @@ public final class ClusterFixture implements AfterEachCallback {
     }
 
     /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command. */
-    private static CommandResult runInProcess(List<String> arguments) {
+    static CommandResult runInProcess(List<String> arguments) {
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();
         int exitStatus =
