@@ -1,28 +1,47 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "accept-history",
         description = {
             "Resume delivery after the source was restored from a backup or a dump.",
-            "Every office becomes equal to the source's present content, and loses the changes that the source lost."
+            "Every office becomes equal to the source's present content, and loses the changes that the source lost.",
+            "Relays restore the tokens and certificates that it lost."
         },
         footer = "  slicerelay accept-history --source postgresql://owner@db.example/shop")
 final class AcceptHistoryCommand extends SourceCommand {
+    @Option(
+            names = "--new-installation",
+            description =
+                    "Give a copy of the source, such as a staging database, its own identity. Every token, certificate and password ends, and none is restored.")
+    private boolean newInstallation;
+
     @Override
-    int runCommand(Source source) throws SQLException {
+    int runCommand(Source source) throws SQLException, InterruptedException {
+        SecurityStore security = new SecurityStore(source);
         try (Progress _ = startProgress("Accepting the history")) {
+            if (newInstallation) {
+                // First, so that no office of the original can follow the copy's history.
+                Installation.requireInstalled(source);
+                security.replaceInstallation();
+            }
             new Installer(source).acceptHistory();
+            security.restoreCredentials();
         }
         printResult(
                 Map.of("accepted", true),
-                "Accepted the source's history. Offices are reconciled with it as they connect.");
+                newInstallation
+                        ? "The source is now a new installation. Create tokens for its offices with 'slicerelay token create'."
+                        : "Accepted the source's history. Offices are reconciled with it as they connect.");
         return ExitCode.OK;
     }
 }

@@ -12,11 +12,14 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -26,11 +29,12 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "token",
-        description = "Create, list, rotate and revoke the credentials of offices.",
+        description = "Create, list, rotate, reinstate and revoke the credentials of offices.",
         subcommands = {
             TokenCommand.Create.class,
             TokenCommand.ListTokens.class,
             TokenCommand.Rotate.class,
+            TokenCommand.Reinstate.class,
             TokenCommand.Revoke.class
         },
         footer = "  slicerelay token create --office 7 > 7.token")
@@ -54,7 +58,7 @@ final class TokenCommand {
             name = "create",
             description = {
                 "Create an office's credential, which also pins the relays' certificate.",
-                "The office's earlier tokens stay valid."
+                "The office's earlier tokens stay valid. --all keeps each file that holds a valid token."
             },
             footer = {
                 "  slicerelay token create --office 7 > 7.token",
@@ -87,7 +91,7 @@ final class TokenCommand {
             }
             TokenStore store = new TokenStore(source);
             List<Token> tokens = selection.officeId == null
-                    ? store.createAllTokens(offices)
+                    ? store.createMissingTokens(offices, this::findWrittenToken)
                     : List.of(store.createToken(offices, selection.officeId));
             if (outputDirectory == null) {
                 Token token = tokens.getFirst();
@@ -100,16 +104,28 @@ final class TokenCommand {
             return ExitCode.OK;
         }
 
+        private Optional<Token> findWrittenToken(String officeId) {
+            try {
+                return Optional.of(Token.readFile(resolveTokenFile(Objects.requireNonNull(outputDirectory), officeId)));
+            } catch (ConfigurationException _) {
+                return Optional.empty();
+            }
+        }
+
+        private static Path resolveTokenFile(Path directory, String officeId) {
+            String name = RESERVED_IN_FILE_NAME
+                    .matcher(officeId)
+                    .replaceAll(match -> "%"
+                            + HexFormat.of().withUpperCase().toHexDigits((byte)
+                                    match.group().charAt(0)));
+            return directory.resolve(name + ".token");
+        }
+
         private List<WrittenToken> writeTokens(List<Token> tokens, Path directory) throws IOException {
             List<WrittenToken> written = new ArrayList<>();
             try (Progress progress = startProgress("Writing tokens")) {
                 for (Token token : tokens) {
-                    String name = RESERVED_IN_FILE_NAME
-                            .matcher(token.officeId())
-                            .replaceAll(match -> "%"
-                                    + HexFormat.of().withUpperCase().toHexDigits((byte)
-                                            match.group().charAt(0)));
-                    Path file = directory.resolve(name + ".token");
+                    Path file = resolveTokenFile(directory, token.officeId());
                     token.writeFile(file);
                     written.add(new WrittenToken(token.officeId(), file.toString()));
                     progress.setActivity("Wrote " + written.size() + " of " + tokens.size() + " tokens");
@@ -124,7 +140,18 @@ final class TokenCommand {
             description = "List the valid tokens, without their secrets.",
             footer = "  slicerelay token list")
     static final class ListTokens extends SourceCommand {
-        private record ListedToken(long id, String office, String createdAt, boolean rotationPending) {}
+        private record ListedToken(
+                long id,
+                String office,
+                String createdAt,
+                boolean rotationPending,
+                @Nullable String lastConnectedAt,
+                boolean officeExists,
+                boolean suspended) {}
+
+        private static String formatTime(Instant time) {
+            return time.truncatedTo(ChronoUnit.SECONDS).toString();
+        }
 
         @Override
         int runCommand(Source source) throws SQLException {
@@ -134,16 +161,21 @@ final class TokenCommand {
                             .map(token -> new ListedToken(
                                     token.id(),
                                     token.officeId(),
-                                    token.createdAt()
-                                            .truncatedTo(ChronoUnit.SECONDS)
-                                            .toString(),
-                                    token.rotationPending()))
+                                    formatTime(token.createdAt()),
+                                    token.rotationPending(),
+                                    token.lastConnectedAt() == null ? null : formatTime(token.lastConnectedAt()),
+                                    token.officeExists(),
+                                    token.suspended()))
                             .toList();
-            TextTable table = new TextTable("ID", "OFFICE", "CREATED", "ROTATION");
+            TextTable table =
+                    new TextTable("ID", "OFFICE", "CREATED", "LAST CONNECTED", "OFFICE ROW", "STATE", "ROTATION");
             tokens.forEach(token -> table.addRow(
                     Long.toString(token.id()),
                     token.office(),
                     token.createdAt(),
+                    Objects.requireNonNullElse(token.lastConnectedAt(), "-"),
+                    token.officeExists() ? "exists" : "absent",
+                    token.suspended() ? "suspended" : "active",
                     token.rotationPending() ? "pending" : ""));
             printResult(tokens, tokens.isEmpty() ? "There are no tokens." : table.toString());
             return ExitCode.OK;
@@ -172,6 +204,33 @@ final class TokenCommand {
                     Map.of("tokenCount", tokenCount),
                     "Started the rotation of " + Formats.formatCount(tokenCount, "token")
                             + "; 'slicerelay token list' shows which are pending.");
+            return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    @Command(
+            name = "reinstate",
+            description = {
+                "Let suspended tokens receive their office's rows again.",
+                "A token is suspended once its office's row has been absent for a day."
+            },
+            footer = "  slicerelay token reinstate --office 7")
+    static final class Reinstate extends SourceCommand {
+        @ArgGroup(multiplicity = "1")
+        private OfficeSelection selection;
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            TokenStore store = new TokenStore(source);
+            int tokenCount = selection.officeId == null
+                    ? store.reinstateAllTokens(
+                            Installation.readDefinition(source).getOfficesTable())
+                    : store.reinstateOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
+            printResult(
+                    Map.of("tokenCount", tokenCount),
+                    tokenCount > 0
+                            ? "Reinstated " + Formats.formatCount(tokenCount, "token") + "."
+                            : "No suspended token matches; 'slicerelay token list' shows their states.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 
@@ -29,6 +30,23 @@ public final class FileOperations {
     public static void syncFile(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
+        }
+    }
+
+    /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */
+    public static void replacePrivateFile(Path file, byte[] content) throws IOException {
+        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
+        Path directory = requireNonNull(target.getParent());
+        Path temporary = Files.createTempFile(directory, ".slicerelay", ".tmp");
+        try {
+            Files.write(temporary, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        // Windows cannot open a directory.
+        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            syncFile(directory);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.slicerelay.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
@@ -12,8 +11,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -74,19 +71,7 @@ public record Token(String officeId, long installationId, String secret, String 
 
     /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */
     public void writeFile(Path file) throws IOException {
-        Path target = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
-        Path directory = requireNonNull(target.getParent());
-        Path temporary = Files.createTempFile(directory, ".token", ".tmp");
-        try {
-            Files.writeString(temporary, formatLine() + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporary);
-        }
-        // Windows cannot open a directory.
-        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            FileOperations.syncFile(directory);
-        }
+        FileOperations.replacePrivateFile(file, (formatLine() + "\n").getBytes(UTF_8));
     }
 
     public byte[] getSecretBytes() {

@@ -167,6 +167,7 @@ class CodecTest {
                 new Message.Chunk(3, Operation.UPDATE, BitSet.valueOf(generateBytes(random)), 5, generateBytes(random)),
                 new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),
                 new Message.Commit(position),
+                new Message.Commit(position, true),
                 new Message.Ack(report),
                 new Message.Status(report),
                 new Message.ExceptionPage(true, false, List.of(entry, entry)),

@@ -38,6 +38,7 @@ public final class OfficeSession implements AutoCloseable {
     private final DeliveryReceiver receiver;
     private final InspectionManager inspections;
     private final RetryScheduler retries;
+    private final ErasureScheduler erasure;
     private final FailureBackoff backoff = new FailureBackoff();
     private final Environment environment;
     private final Listener listener;
@@ -81,6 +82,7 @@ public final class OfficeSession implements AutoCloseable {
         this.database = database;
         receiver = new DeliveryReceiver(database, spool, environment);
         inspections = new InspectionManager(database, spool, environment.inspectionExecutor(), this::recordError);
+        erasure = new ErasureScheduler(database);
         this.environment = environment;
         this.listener = listener;
         processId =
@@ -194,7 +196,7 @@ public final class OfficeSession implements AutoCloseable {
             case Message.Chunk chunk
             when receiver.isReceiving()
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
-            case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit.to());
+            case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit);
             case Message.RetryParked _ -> {
                 retries.requestPass(getNowMillis());
                 if (!receiver.isStreaming()) {
@@ -231,12 +233,14 @@ public final class OfficeSession implements AutoCloseable {
         receiver.beginDelivery(begin, schema);
     }
 
-    private void commitDelivery(Position to) {
-        AppliedDelivery delivery = receiver.commitDelivery(to);
+    private void commitDelivery(Message.Commit commit) {
+        AppliedDelivery delivery = receiver.commitDelivery(commit.to());
+        erasure.onCommit(commit.officeAbsent(), delivery.rowCount());
         error = "";
-        backoff.recordCommit();
         inspections.onCommit();
         listener.onApplied(delivery);
+        erasure.eraseIfDue();
+        backoff.recordCommit();
         refreshReport();
         requireWelcomed().exceptions().sendChanges(report, getNowMillis());
         requireWelcomed().link().send(new Message.Ack(report));
@@ -257,6 +261,9 @@ public final class OfficeSession implements AutoCloseable {
 
     private void runRetryStep() {
         retries.runStep(getNowMillis(), report.countExceptions());
+        if (!retries.isInPass()) {
+            erasure.eraseIfDue();
+        }
         sendStatusIfChanged();
     }
 

@@ -3,6 +3,7 @@ package dev.slicerelay.admin;
 import dev.slicerelay.capture.JournalRotation;
 import dev.slicerelay.capture.Publications;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.source.SynchronousStandbys;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,8 +12,11 @@ import java.util.List;
 
 /** The warnings that follow from the source alone. Each console reads them every two seconds, so readers must be cheap. */
 final class SourceWarnings {
-    private static final List<WarningReader> READERS =
-            List.of(SynchronousStandbys::readWarnings, Publications::readWarnings, JournalRotation::readWarnings);
+    private static final List<WarningReader> READERS = List.of(
+            CredentialWarnings::readWarnings,
+            SynchronousStandbys::readWarnings,
+            Publications::readWarnings,
+            JournalRotation::readWarnings);
 
     private interface WarningReader {
         List<Warning> readWarnings(Connection connection) throws SQLException;

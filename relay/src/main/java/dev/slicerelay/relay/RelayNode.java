@@ -40,6 +40,7 @@ public final class RelayNode implements AutoCloseable {
     private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(60);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
     private static final String SPILL_DIRECTORY = "spill";
+    private static final String CREDENTIALS_DIRECTORY = "credentials";
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final CountDownLatch terminated = new CountDownLatch(1);
@@ -51,9 +52,13 @@ public final class RelayNode implements AutoCloseable {
         RelayNode node = new RelayNode();
         try {
             node.addResource(DataDirectory.lock(
-                    options.dataDirectory(), Replica.STORE_DIRECTORY, Replica.LEDGER_DIRECTORY, SPILL_DIRECTORY));
+                    options.dataDirectory(),
+                    Replica.STORE_DIRECTORY,
+                    Replica.LEDGER_DIRECTORY,
+                    SPILL_DIRECTORY,
+                    CREDENTIALS_DIRECTORY));
             Source source = node.addResource(Source.open(options.sourceUrl()));
-            node.startServices(options, source, node.addResource(startAuthenticator(source)));
+            node.startServices(options, source, node.addResource(startAuthenticator(options, source)));
             return node;
         } catch (SQLException | IOException | InterruptedException | RuntimeException e) {
             node.close();
@@ -82,6 +87,7 @@ public final class RelayNode implements AutoCloseable {
         Endpoint advertised = resolveAdvertisedAddress(options);
         StatePublisher publisher = addResource(new StatePublisher(source, advertised));
         DeliveryHub hub = new DeliveryHub(createRuntime(), DeliveryOptions.DEFAULT, publisher);
+        hub.setOfficeListener(authenticator::observeOffices);
         Replica replica = addResource(new Replica(
                 options.dataDirectory(),
                 hub,
@@ -123,11 +129,12 @@ public final class RelayNode implements AutoCloseable {
         feed.start(replica.openCheckpoint(definition), definition.id());
     }
 
-    private static Authenticator startAuthenticator(Source source) throws SQLException, InterruptedException {
+    private static Authenticator startAuthenticator(RelayOptions options, Source source)
+            throws SQLException, InterruptedException {
         for (boolean first = true; ; first = false) {
             try {
                 Installation.requireInstalled(source);
-                return Authenticator.start(source);
+                return Authenticator.start(source, options.dataDirectory().resolve(CREDENTIALS_DIRECTORY));
             } catch (SQLException e) {
                 if (!Source.isConnectionFailure(e)) {
                     throw e;

@@ -1,17 +1,19 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +35,7 @@ public final class Authenticator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
     private static final String OFFER_SECRETS = Sql.getResource(Authenticator.class, "offer-secrets.sql");
     private static final String CONFIRM_TOKENS = Sql.getResource(Authenticator.class, "confirm-tokens.sql");
+    private static final String RECORD_TOKEN_USE = Sql.getResource(Authenticator.class, "record-token-use.sql");
 
     private static final long MIN_REFRESH_INTERVAL_MILLIS = 20;
     private static final long MAX_REFRESH_INTERVAL_MILLIS = 1_000;
@@ -54,25 +57,48 @@ public final class Authenticator implements AutoCloseable {
     /** Completed by the next refresh to start. Guarded by this. */
     private @Nullable CompletableFuture<Boolean> request;
 
-    private volatile Credentials credentials;
+    /** The uids of the tokens that have opened a connection since the last refresh. */
+    private final Set<String> usedTokens = ConcurrentHashMap.newKeySet();
+
+    private final CredentialMirror mirror;
+    private volatile Offices offices = new Offices(Position.NONE, Set.of());
     private volatile long refreshedNanos = System.nanoTime();
 
-    private Authenticator(Source source, Credentials credentials) {
+    /** The ids in the offices table at {@code position}. */
+    private record Offices(Position position, Set<String> ids) {}
+
+    private Authenticator(Source source, CredentialMirror mirror) {
         this.source = source;
-        this.credentials = credentials;
+        this.mirror = mirror;
     }
 
-    /** Reads the credentials and starts to follow their changes. */
-    public static Authenticator start(Source source) throws SQLException {
+    /** Merges the source's credentials with those saved in {@code directory}, and starts to follow their changes. */
+    public static Authenticator start(Source source, Path directory) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            Authenticator authenticator = new Authenticator(source, readCredentials(connection));
+            Authenticator authenticator =
+                    new Authenticator(source, new CredentialMirror(new CredentialFiles(directory), connection));
             authenticator.thread.start();
             return authenticator;
         }
     }
 
     public SecuritySettings getSettings() {
-        return credentials.settings();
+        return mirror.getView().credentials().settings();
+    }
+
+    /** Returns whether another relay has reported tokens that both the source and this relay lack. */
+    public boolean isIncomplete() {
+        CredentialMirror.View view = mirror.getView();
+        return view.restorePending() && !view.aheadOfSource();
+    }
+
+    /** Reports the ids in the offices table at {@code position}, by which tokens are suspended. Never blocks. */
+    public void observeOffices(Position position, Set<String> officeIds) {
+        boolean changed = !officeIds.equals(offices.ids());
+        offices = new Offices(position, officeIds);
+        if (changed) {
+            wakeup.release();
+        }
     }
 
     /** Returns whether the copy is so old that it may lack a revocation for more than a few seconds. */
@@ -110,8 +136,12 @@ public final class Authenticator implements AutoCloseable {
         thread.interrupt();
     }
 
-    Credentials getCredentials() {
-        return credentials;
+    CredentialMirror.View getView() {
+        return mirror.getView();
+    }
+
+    void queueUse(String uid) {
+        usedTokens.add(uid);
     }
 
     void queueOffer(String secretHash, String nextSecretHash) {
@@ -147,6 +177,9 @@ public final class Authenticator implements AutoCloseable {
                 if (started != null) {
                     started.complete(true);
                 }
+                if (writeChanges(connection)) {
+                    refreshCredentials(connection);
+                }
                 Thread.sleep(MIN_REFRESH_INTERVAL_MILLIS);
                 boolean _ = wakeup.tryAcquire(MAX_REFRESH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             }
@@ -164,22 +197,33 @@ public final class Authenticator implements AutoCloseable {
     }
 
     private void refreshCredentials(Connection connection) throws SQLException {
-        flushWrites(connection, CONFIRM_TOKENS, confirmations);
-        flushWrites(connection, OFFER_SECRETS, offers);
         long startNanos = System.nanoTime();
-        boolean changed = !Sql.queryRows(
-                        connection, Sql.getResource(Authenticator.class, "read-revision.sql"), row -> row.getString(1))
-                .contains(getSettings().revision());
-        if (changed) {
-            credentials = readCredentials(connection);
-        }
+        boolean changed = mirror.readChanges(connection);
         refreshedNanos = startNanos;
         if (changed) {
             changeListeners.forEach(Runnable::run);
         }
     }
 
-    private static void flushWrites(Connection connection, String sql, Map<String, String> pending)
+    /** Returns whether a write has changed the revision. */
+    private boolean writeChanges(Connection connection) throws SQLException {
+        boolean changed = mirror.writeChanges(connection);
+        changed |= flushWrites(connection, CONFIRM_TOKENS, confirmations);
+        changed |= flushWrites(connection, OFFER_SECRETS, offers);
+        Offices observed = offices;
+        if (!observed.position().equals(Position.NONE)) {
+            changed |= CredentialTables.recordPresence(
+                    connection, mirror.getStored(), observed.position(), observed.ids());
+        }
+        List<String> uids = List.copyOf(usedTokens);
+        if (!uids.isEmpty()) {
+            uids.forEach(usedTokens::remove);
+            Sql.executeUpdate(connection, RECORD_TOKEN_USE, (Object) uids.toArray(String[]::new));
+        }
+        return changed;
+    }
+
+    private static boolean flushWrites(Connection connection, String sql, Map<String, String> pending)
             throws SQLException {
         Map<String, String> batch = new LinkedHashMap<>(pending);
         if (!batch.isEmpty()) {
@@ -190,22 +234,6 @@ public final class Authenticator implements AutoCloseable {
                     batch.values().toArray(String[]::new));
             batch.forEach(pending::remove);
         }
-    }
-
-    private static Credentials readCredentials(Connection connection) throws SQLException {
-        SecuritySettings settings = SecurityStore.readSettings(connection);
-        List<Credentials.Credential> rows = Sql.queryRows(
-                connection,
-                Sql.getResource(Authenticator.class, "read-credentials.sql"),
-                row -> new Credentials.Credential(
-                        row.getString(1), row.getString(2), row.getString(3), row.getString(4), row.getString(5)));
-        Map<String, Credentials.Credential> bySecretHash = new HashMap<>();
-        for (Credentials.Credential credential : rows) {
-            bySecretHash.put(credential.secretHash(), credential);
-            if (credential.nextSecretHash() != null) {
-                bySecretHash.put(credential.nextSecretHash(), credential);
-            }
-        }
-        return new Credentials(settings, bySecretHash);
+        return !batch.isEmpty();
     }
 }

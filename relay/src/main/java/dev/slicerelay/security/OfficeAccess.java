@@ -2,6 +2,7 @@ package dev.slicerelay.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.protocol.Token;
 import java.security.GeneralSecurityException;
@@ -24,29 +25,37 @@ public final class OfficeAccess {
     private final Authenticator authenticator;
     private Token token;
     private @Nullable Token offeredToken;
+    private boolean heldTokenRecorded;
 
     OfficeAccess(Authenticator authenticator, Token token) {
         this.authenticator = authenticator;
         this.token = token;
-        recordTokenUse();
+        Credential credential = findCredential(authenticator.getView());
+        if (credential != null) {
+            authenticator.queueUse(credential.uid());
+        }
     }
 
-    /** Returns whether the token is valid for its office, according to the latest copy of the credentials. */
-    public boolean isValid() {
-        return findCredential(authenticator.getCredentials()) != null;
+    /** Returns nothing unless the token is valid for its office, according to the latest copy of the credentials. */
+    public Optional<Grant> findGrant() {
+        return Optional.ofNullable(findCredential(authenticator.getView()))
+                .map(credential -> credential.presence().toGrant());
     }
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */
     public Optional<Token> pollReplacementToken() {
-        Credentials credentials = authenticator.getCredentials();
-        Credentials.Credential credential = findCredential(credentials);
-        if (credential == null || offeredToken != null) {
+        CredentialMirror.View view = authenticator.getView();
+        Credential credential = findCredential(view);
+        // A rotation needs the source to store its steps, and every relay to have the certificate.
+        if (credential == null || offeredToken != null || view.aheadOfSource()) {
             return Optional.empty();
         }
+        Credential.Secret stored = credential.secret();
+        recordHeldToken(stored);
         String secret = token.secret();
-        if (credential.rotationNonce() != null && !hashSecret().equals(credential.nextSecretHash())) {
-            byte[] nextSecret = deriveNextSecret(credential.rotationNonce());
-            if (!Token.computeDigest(nextSecret).equals(credential.nextSecretHash())) {
+        if (stored.rotationNonce() != null && !hashSecret().equals(stored.nextHash())) {
+            byte[] nextSecret = deriveNextSecret(stored.rotationNonce());
+            if (!Token.computeDigest(nextSecret).equals(stored.nextHash())) {
                 authenticator.queueOffer(hashSecret(), Token.computeDigest(nextSecret));
                 return Optional.empty();
             }
@@ -56,7 +65,7 @@ public final class OfficeAccess {
                 token.officeId(),
                 token.installationId(),
                 secret,
-                credentials.settings().getFingerprint());
+                view.credentials().settings().getFingerprint());
         offeredToken = replacement.equals(token) ? null : replacement;
         return Optional.ofNullable(offeredToken);
     }
@@ -68,20 +77,20 @@ public final class OfficeAccess {
         }
         token = offeredToken;
         offeredToken = null;
-        recordTokenUse();
+        heldTokenRecorded = false;
     }
 
-    private void recordTokenUse() {
-        Credentials.Credential credential = findCredential(authenticator.getCredentials());
-        if (credential != null
-                && (hashSecret().equals(credential.nextSecretHash())
-                        || !credential.fingerprint().equals(token.fingerprint()))) {
+    private void recordHeldToken(Credential.Secret stored) {
+        if (!heldTokenRecorded
+                && (hashSecret().equals(stored.nextHash())
+                        || !stored.fingerprint().equals(token.fingerprint()))) {
             authenticator.queueConfirmation(hashSecret(), token.fingerprint());
         }
+        heldTokenRecorded = true;
     }
 
-    private Credentials.@Nullable Credential findCredential(Credentials credentials) {
-        Credentials.Credential credential = credentials.bySecretHash().get(hashSecret());
+    private @Nullable Credential findCredential(CredentialMirror.View view) {
+        Credential credential = view.bySecretHash().get(hashSecret());
         return credential != null && credential.officeId().equals(token.officeId()) ? credential : null;
     }
 

@@ -11,14 +11,9 @@ import java.util.List;
  * @param commandSecret authenticates commands to relays
  * @param adminPassword the administrator's credential for the console
  * @param identities oldest first; the last is current
- * @param revision changes with any setting or credential
  */
 public record SecuritySettings(
-        long installationId,
-        byte[] commandSecret,
-        String adminPassword,
-        List<TlsIdentity> identities,
-        String revision) {
+        long installationId, byte[] commandSecret, String adminPassword, List<TlsIdentity> identities) {
     /** Returns the fingerprint of the current certificate. */
     public String getFingerprint() {
         return identities.getLast().computeFingerprint();
@@ -35,6 +30,6 @@ public record SecuritySettings(
     /** Omits the secrets. */
     @Override
     public String toString() {
-        return "SecuritySettings[revision=" + revision + "]";
+        return "SecuritySettings[installationId=" + installationId + "]";
     }
 }

@@ -7,13 +7,16 @@ import dev.slicerelay.source.Sql;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Installs, reads and rotates the secrets in the source. Each write is one autocommitted statement. Thread-safe. */
+/** Installs, reads and rotates the secrets in the source. Thread-safe. */
 public final class SecurityStore {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RESTORE_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Source source;
 
@@ -30,17 +33,36 @@ public final class SecurityStore {
     public void initialize() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
         try (Connection connection = source.getConnection()) {
-            Sql.executeUpdate(
-                    connection,
-                    Sql.getResource(SecurityStore.class, "insert-first-identity.sql"),
-                    identity.certificate(),
-                    identity.privateKey());
-            Sql.executeUpdate(
-                    connection,
-                    Sql.getResource(SecurityStore.class, "insert-secrets.sql"),
-                    RANDOM.nextLong(),
-                    generateSecret(),
-                    generateSecret());
+            insertSettings(connection, identity);
+        }
+    }
+
+    /** Ends every credential and generates another installation id, so that relays restore none of them. */
+    public void replaceInstallation() throws SQLException {
+        TlsIdentity identity = TlsIdentity.generate();
+        try (Connection connection = source.getConnection()) {
+            CredentialTables.runLocked(connection, () -> {
+                Sql.executeScript(connection, Sql.getResource(SecurityStore.class, "clear-credentials.sql"));
+                return insertSettings(connection, identity);
+            });
+        }
+    }
+
+    /**
+     * Makes each relay restore the tokens and certificates that the source has lost, when it next reads the source. If one
+     * has reported such a loss, this waits for it up to a timeout.
+     */
+    public void restoreCredentials() throws SQLException, InterruptedException {
+        try (Connection connection = source.getConnection()) {
+            Sql.executeUpdate(connection, Sql.getResource(SecurityStore.class, "request-restore.sql"));
+            long startNanos = System.nanoTime();
+            while (CredentialTables.isRestorePending(connection)) {
+                if (System.nanoTime() - startNanos > RESTORE_TIMEOUT.toNanos()) {
+                    CredentialTables.setRestorePending(connection, false);
+                    return;
+                }
+                Thread.sleep(RESTORE_POLL_INTERVAL);
+            }
         }
     }
 
@@ -53,11 +75,9 @@ public final class SecurityStore {
     /** Generates a new certificate and key, and returns the fingerprint. Each office pins it when next connected. */
     public String rotateCertificate() throws SQLException {
         TlsIdentity identity = TlsIdentity.generate();
-        executeUpdate(
-                Sql.getResource(SecurityStore.class, "insert-identity.sql"),
-                identity.certificate(),
-                identity.privateKey());
-        return identity.computeFingerprint();
+        try (Connection connection = source.getConnection()) {
+            return CredentialTables.runLocked(connection, () -> CredentialTables.insertIdentity(connection, identity));
+        }
     }
 
     /** Replaces the administrator's password and the command secret, and returns the password. */
@@ -73,7 +93,6 @@ public final class SecurityStore {
         }
     }
 
-    /** Reads the revision first, so that whatever is read afterwards is at least as new. */
     static SecuritySettings readSettings(Connection connection) throws SQLException {
         return Sql.queryFirstRow(
                         connection,
@@ -82,16 +101,29 @@ public final class SecurityStore {
                                 row.getLong(1),
                                 HexFormat.of().parseHex(row.getString(2)),
                                 row.getString(3),
-                                readIdentities(connection),
-                                row.getString(4)))
-                .orElseThrow(
-                        () -> new ConfigurationException("the source has no credentials yet; run 'slicerelay init'"));
+                                readIdentities(connection)))
+                .orElseThrow(SecurityStore::createUninitializedError);
+    }
+
+    static ConfigurationException createUninitializedError() {
+        return new ConfigurationException("the source has no credentials yet; run 'slicerelay init'");
     }
 
     static String generateSecret() {
         byte[] secret = new byte[Token.SECRET_BYTES];
         RANDOM.nextBytes(secret);
         return HexFormat.of().formatHex(secret);
+    }
+
+    /** Returns false if the settings exist already. */
+    private static boolean insertSettings(Connection connection, TlsIdentity identity) throws SQLException {
+        Sql.executeUpdate(
+                connection,
+                Sql.getResource(SecurityStore.class, "insert-first-identity.sql"),
+                identity.certificate(),
+                identity.privateKey());
+        String sql = Sql.getResource(SecurityStore.class, "insert-secrets.sql");
+        return Sql.executeUpdate(connection, sql, RANDOM.nextLong(), generateSecret(), generateSecret()) > 0;
     }
 
     private static List<TlsIdentity> readIdentities(Connection connection) throws SQLException {

@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -49,6 +50,16 @@ public record TlsIdentity(byte[] certificate, byte[] privateKey) {
 
     public String computeFingerprint() {
         return Token.computeDigest(certificate);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof TlsIdentity identity && Arrays.equals(certificate, identity.certificate);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(certificate);
     }
 
     public X509Certificate decodeCertificate() throws GeneralSecurityException {

@@ -13,11 +13,15 @@ import java.sql.Types;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Creates, lists, rotates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
+/** Creates, lists, rotates, reinstates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
 public final class TokenStore {
     private static final String DATA_EXCEPTION_CLASS = "22";
     private static final String ROTATE_TOKENS = Sql.getResource(TokenStore.class, "rotate-tokens.sql");
+    private static final String REINSTATE_TOKENS = Sql.getResource(TokenStore.class, "reinstate-tokens.sql");
 
     private final Source source;
     private final SecurityStore security;
@@ -26,8 +30,17 @@ public final class TokenStore {
      * A valid token.
      *
      * @param rotationPending whether the office has yet to store a new secret or the current certificate's fingerprint
+     * @param lastConnectedAt when an office last opened a connection with it, or null
+     * @param officeExists whether the office had a row at the latest horizon that a relay has read
      */
-    public record TokenInfo(long id, String officeId, Instant createdAt, boolean rotationPending) {}
+    public record TokenInfo(
+            long id,
+            String officeId,
+            Instant createdAt,
+            boolean rotationPending,
+            @Nullable Instant lastConnectedAt,
+            boolean officeExists,
+            boolean suspended) {}
 
     public TokenStore(Source source) {
         this.source = source;
@@ -53,9 +66,23 @@ public final class TokenStore {
 
     /** Creates a token for each row of {@code offices}. Existing tokens stay valid. */
     public List<Token> createAllTokens(Table offices) throws SQLException {
+        return createMissingTokens(offices, _ -> Optional.empty());
+    }
+
+    /** Creates a token for each row of {@code offices}, unless {@code findToken} has a valid, unsuspended one for its id. */
+    public List<Token> createMissingTokens(Table offices, Function<String, Optional<Token>> findToken)
+            throws SQLException {
         try (Connection connection = source.getConnection()) {
-            String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "list-office-ids.sql"));
-            return insertTokens(connection, Sql.queryRows(connection, sql, row -> row.getString(1)));
+            Set<String> activeHashes = Set.copyOf(Sql.queryRows(
+                    connection, Sql.getResource(TokenStore.class, "list-active-secrets.sql"), row -> row.getString(1)));
+            List<String> officeIds = listOfficeIds(connection, offices).stream()
+                    .filter(id -> findToken
+                            .apply(id)
+                            .filter(token -> token.officeId().equals(id)
+                                    && activeHashes.contains(Token.computeDigest(token.getSecretBytes())))
+                            .isEmpty())
+                    .toList();
+            return insertTokens(connection, officeIds);
         }
     }
 
@@ -68,7 +95,12 @@ public final class TokenStore {
                             row.getLong(1),
                             row.getString(2),
                             row.getTimestamp(3).toInstant(),
-                            row.getBoolean(4)),
+                            row.getBoolean(4),
+                            row.getObject(5) == null
+                                    ? null
+                                    : row.getTimestamp(5).toInstant(),
+                            row.getBoolean(6),
+                            row.getBoolean(7)),
                     SecurityStore.readSettings(connection).getFingerprint());
         }
     }
@@ -80,7 +112,23 @@ public final class TokenStore {
 
     /** Revokes every token of an office, and returns their number. */
     public int revokeOfficeTokens(String officeId) throws SQLException {
-        return security.executeUpdate(Sql.getResource(TokenStore.class, "revoke-office-tokens.sql"), officeId);
+        String sql = Sql.getResource(TokenStore.class, "revoke-office-tokens.sql");
+        try (Connection connection = source.getConnection()) {
+            return CredentialTables.runLocked(connection, () -> Sql.executeUpdate(connection, sql, officeId));
+        }
+    }
+
+    /** Ends the suspension of an office's tokens, and returns their number. */
+    public int reinstateOfficeTokens(String officeId) throws SQLException {
+        return security.executeUpdate(REINSTATE_TOKENS, (Object) new String[] {officeId});
+    }
+
+    /** As {@link #reinstateOfficeTokens}, for each row of {@code offices}. */
+    public int reinstateAllTokens(Table offices) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            String[] officeIds = listOfficeIds(connection, offices).toArray(String[]::new);
+            return Sql.executeUpdate(connection, REINSTATE_TOKENS, (Object) officeIds);
+        }
     }
 
     /** Makes relays replace the secrets of an office's tokens when it is next connected, and returns their number. */
@@ -93,21 +141,29 @@ public final class TokenStore {
         return security.executeUpdate(ROTATE_TOKENS, (Object) null);
     }
 
+    private static List<String> listOfficeIds(Connection connection, Table offices) throws SQLException {
+        String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "list-office-ids.sql"));
+        return Sql.queryRows(connection, sql, row -> row.getString(1));
+    }
+
     private static List<Token> insertTokens(Connection connection, List<String> officeIds) throws SQLException {
-        SecuritySettings settings = SecurityStore.readSettings(connection);
-        String fingerprint = settings.getFingerprint();
-        List<Token> tokens = officeIds.stream()
-                .map(id -> new Token(id, settings.installationId(), SecurityStore.generateSecret(), fingerprint))
-                .toList();
-        Sql.executeUpdate(
-                connection,
-                Sql.getResource(TokenStore.class, "insert-tokens.sql"),
-                fingerprint,
-                officeIds.toArray(String[]::new),
-                tokens.stream()
-                        .map(token -> Token.computeDigest(token.getSecretBytes()))
-                        .toArray(String[]::new));
-        return tokens;
+        return CredentialTables.runLocked(connection, () -> {
+            Sql.executeUpdate(connection, Sql.getResource(TokenStore.class, "advance-token-ids.sql"));
+            SecuritySettings settings = SecurityStore.readSettings(connection);
+            String fingerprint = settings.getFingerprint();
+            List<Token> tokens = officeIds.stream()
+                    .map(id -> new Token(id, settings.installationId(), SecurityStore.generateSecret(), fingerprint))
+                    .toList();
+            Sql.executeUpdate(
+                    connection,
+                    Sql.getResource(TokenStore.class, "insert-tokens.sql"),
+                    fingerprint,
+                    officeIds.toArray(String[]::new),
+                    tokens.stream()
+                            .map(token -> Token.computeDigest(token.getSecretBytes()))
+                            .toArray(String[]::new));
+            return tokens;
+        });
     }
 
     /** Compares in the key's type, so that {@code 007} finds office 7. */

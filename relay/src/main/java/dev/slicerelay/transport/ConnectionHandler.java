@@ -14,6 +14,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     private boolean opened;
     private Link.@Nullable Listener listener;
     private @Nullable OfficeAccess access;
+    private @Nullable Grant grant;
 
     ConnectionHandler(
             Channel channel,
@@ -128,14 +130,20 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         }
         OfficeAccess candidate = authenticator.createAccess(
                 hello, channel.attr(CertificateSelector.FINGERPRINT).get());
-        if (!candidate.isValid()) {
+        grant = candidate.findGrant().orElse(null);
+        if (grant == null && authenticator.isIncomplete()) {
+            link.rejectConnection(
+                    Reason.UNAVAILABLE,
+                    "the token is unknown, and the source has lost tokens; 'slicerelay accept-history' restores them");
+            return;
+        } else if (grant == null) {
             rejectCredential(fresh);
             return;
         }
         access = candidate;
         pending.removeConnection(channel);
         channel.pipeline().get(FrameDecoder.class).allowOfficeFrames();
-        listener = sessions.openSession(hello, Grant.UNRESTRICTED, link);
+        listener = sessions.openSession(hello, grant, link);
         checkAccess();
     }
 
@@ -154,15 +162,19 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (access == null || !link.isOpen()) {
             return;
         }
+        Optional<Grant> currentGrant = access.findGrant();
         if (authenticator.isExpired() && sessions.isReady()) {
             // The relay receives changes but no revocations, so it must not deliver them.
             rejectCredential(false);
-        } else if (access.isValid()) {
+        } else if (currentGrant.isEmpty()) {
+            LOG.info("Closing the connection from {}, whose token was revoked", channel.remoteAddress());
+            rejectCredential(true);
+        } else if (currentGrant.get().equals(grant)) {
             access.pollReplacementToken()
                     .ifPresent(token -> link.sendAndFlush(new Message.NewToken(token.formatLine())));
         } else {
-            LOG.info("Closing the connection from {}, whose token was revoked", channel.remoteAddress());
-            rejectCredential(true);
+            link.rejectConnection(
+                    Reason.UNAVAILABLE, "the office was removed or added, or its token was reinstated or restored");
         }
     }
 

@@ -1,6 +1,7 @@
 -- Records the tokens that offices hold. The use of a next secret ends the previous one.
 UPDATE slicerelay.credential c
 SET secret_hash = u.secret_hash,
+    secret_generation = c.secret_generation + (c.secret_hash <> u.secret_hash)::integer,
     fingerprint = u.fingerprint,
     rotation_nonce = CASE WHEN c.secret_hash = u.secret_hash THEN c.rotation_nonce END,
     next_secret_hash = nullif(c.next_secret_hash, u.secret_hash)

@@ -26,6 +26,69 @@ CREATE TABLE IF NOT EXISTS slicerelay.credential (
     created_at timestamptz NOT NULL DEFAULT pg_catalog.now()
 );
 
+-- accept-history sets a new restore_request. A relay sets restore_pending if it knows credentials that these tables lack.
+ALTER TABLE slicerelay.security
+    ADD COLUMN IF NOT EXISTS restore_request uuid,
+    ADD COLUMN IF NOT EXISTS restore_pending boolean NOT NULL DEFAULT false;
+
+-- uid identifies a token in every history, whereas a restored source issues an id again. Credential.java has the rest.
+ALTER TABLE slicerelay.credential
+    ADD COLUMN IF NOT EXISTS uid uuid,
+    ADD COLUMN IF NOT EXISTS secret_generation bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS first_horizon bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS observed_horizon bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS office_exists boolean NOT NULL DEFAULT true,
+    ADD COLUMN IF NOT EXISTS absent_since timestamptz,
+    ADD COLUMN IF NOT EXISTS last_connected_at timestamptz;
+-- Not random, so that a restored backup of format version 3 migrates to the same values.
+UPDATE slicerelay.credential SET uid = left(encode(sha256(int8send(id) || timestamptz_send(created_at)), 'hex'), 32)::uuid
+WHERE uid IS NULL;
+ALTER TABLE slicerelay.credential ALTER uid SET NOT NULL, ALTER uid SET DEFAULT pg_catalog.gen_random_uuid();
+CREATE UNIQUE INDEX IF NOT EXISTS credential_uid_key ON slicerelay.credential (uid);
+
+-- Tells a removal from a loss by a restore or a failover. See Credentials.Revocation.
+CREATE TABLE IF NOT EXISTS slicerelay.revocation (
+    id text PRIMARY KEY,
+    office_id text
+);
+
+CREATE OR REPLACE FUNCTION slicerelay.record_revocation() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    revoked_id text;
+BEGIN
+    CASE TG_TABLE_NAME
+        WHEN 'credential' THEN revoked_id := OLD.uid;
+        WHEN 'tls_identity' THEN revoked_id := encode(sha256(OLD.certificate), 'hex');
+        WHEN 'security' THEN revoked_id := encode(sha256(convert_to(OLD.admin_password, 'UTF8')), 'hex');
+    END CASE;
+    INSERT INTO slicerelay.revocation (id) VALUES (revoked_id) ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER record_revocation AFTER DELETE ON slicerelay.credential
+    FOR EACH ROW EXECUTE FUNCTION slicerelay.record_revocation();
+CREATE OR REPLACE TRIGGER record_revocation AFTER DELETE ON slicerelay.tls_identity
+    FOR EACH ROW EXECUTE FUNCTION slicerelay.record_revocation();
+CREATE OR REPLACE TRIGGER record_revocation AFTER UPDATE ON slicerelay.security
+    FOR EACH ROW WHEN (OLD.admin_password <> NEW.admin_password) EXECUTE FUNCTION slicerelay.record_revocation();
+
+CREATE OR REPLACE FUNCTION slicerelay.is_suspended(office_exists boolean, absent_since timestamptz) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+    SELECT absent_since IS NOT NULL AND (office_exists OR absent_since <= now() - interval '24 hours')
+$$;
+
+-- The number of the first horizon that includes every commit so far. That horizon may not exist yet.
+CREATE OR REPLACE FUNCTION slicerelay.find_present_horizon() RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    latest record;
+BEGIN
+    SELECT number, snapshot INTO latest FROM slicerelay.extensible_horizon;
+    IF FOUND THEN
+        RETURN latest.number + slicerelay.has_records(latest.snapshot, pg_current_snapshot())::integer;
+    END IF;
+    RETURN (SELECT coalesce(max(number), 0) + 1 FROM slicerelay.horizon);
+END $$;
+
 -- As a BEFORE trigger it also serializes the writers, which therefore cannot deadlock on credential rows.
 CREATE OR REPLACE FUNCTION slicerelay.change_security_revision() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
@@ -35,7 +98,9 @@ END $$;
 
 CREATE OR REPLACE TRIGGER change_revision BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON slicerelay.tls_identity
     EXECUTE FUNCTION slicerelay.change_security_revision();
-CREATE OR REPLACE TRIGGER change_revision BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON slicerelay.credential
+CREATE OR REPLACE TRIGGER change_revision BEFORE INSERT OR DELETE OR TRUNCATE
+    OR UPDATE OF office_id, secret_hash, fingerprint, rotation_nonce, next_secret_hash, office_exists, absent_since
+    ON slicerelay.credential
     EXECUTE FUNCTION slicerelay.change_security_revision();
 
 -- ALTER DEFAULT PRIVILEGES may have granted the new tables to other roles.
@@ -43,7 +108,7 @@ CREATE OR REPLACE TRIGGER change_revision BEFORE INSERT OR UPDATE OR DELETE OR T
 -- pg_statistic too, so ANALYZE must store no sample of the values.
 DO $$
 DECLARE
-    secret_tables regclass[] := '{slicerelay.security, slicerelay.tls_identity, slicerelay.credential}';
+    secret_tables regclass[] := '{slicerelay.security, slicerelay.tls_identity, slicerelay.credential, slicerelay.revocation}';
     statement text;
 BEGIN
     FOR statement IN
@@ -55,7 +120,7 @@ BEGIN
         SELECT format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', c.oid::regclass)
             || string_agg(format(', ALTER %I SET STATISTICS 0', a.attname), '')
         FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0
-        WHERE c.oid = ANY (secret_tables) AND NOT c.relrowsecurity
+        WHERE c.oid = ANY (secret_tables) AND NOT a.attisdropped
         GROUP BY c.oid
     LOOP
         EXECUTE statement;

@@ -1,1 +1,4 @@
-SELECT office_id, secret_hash, fingerprint, rotation_nonce, next_secret_hash FROM slicerelay.credential
+SELECT uid, office_id, slicerelay.to_micros(created_at),
+    secret_generation, secret_hash, fingerprint, rotation_nonce, next_secret_hash,
+    first_horizon, observed_horizon, office_exists, slicerelay.to_micros(absent_since)
+FROM slicerelay.credential ORDER BY id

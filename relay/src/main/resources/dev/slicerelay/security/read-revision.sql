@@ -1,1 +1,1 @@
-SELECT revision FROM slicerelay.security
+SELECT revision, pg_is_in_recovery() FROM slicerelay.security

@@ -1,1 +1,1 @@
-SELECT installation_id, command_secret, admin_password, revision FROM slicerelay.security
+SELECT installation_id, command_secret, admin_password FROM slicerelay.security

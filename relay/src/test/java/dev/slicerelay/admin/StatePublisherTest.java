@@ -17,6 +17,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.transport.RelayServer;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,8 +27,12 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class StatePublisherTest {
+    @TempDir
+    private static Path credentialDirectory;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Database database = PostgresServer.getShared().createDatabase();
@@ -163,7 +168,7 @@ final class StatePublisherTest {
     void commandFollowsAnOfficeThatMovesToAnotherRelay() throws Exception {
         publisher.close();
         FakeRelay nextRelay = new FakeRelay();
-        try (Authenticator authenticator = Authenticator.start(source);
+        try (Authenticator authenticator = Authenticator.start(source, credentialDirectory);
                 RelayServer server = startServer(authenticator, relay);
                 RelayServer nextServer = startServer(authenticator, nextRelay);
                 StatePublisher previous = new StatePublisher(source, new Endpoint("127.0.0.1", server.getPort()));

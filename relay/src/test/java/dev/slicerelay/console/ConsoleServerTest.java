@@ -27,8 +27,12 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ConsoleServerTest {
+    @TempDir
+    private static Path credentialDirectory;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String ERROR = "Key (name)=(Aino) is too long";
     private static final List<String> ROW_DATA_PATHS = List.of("/api/ledger", "/api/exceptions", "/api/explain");
@@ -54,7 +58,7 @@ final class ConsoleServerTest {
 
     ConsoleServerTest() throws SQLException {
         source = FakeRelay.installSource(PostgresServer.getShared().createDatabase());
-        authenticator = Authenticator.start(source);
+        authenticator = Authenticator.start(source, credentialDirectory);
         authorization = "Bearer " + authenticator.getSettings().adminPassword();
         relay.setSession(
                 Position.NONE,

@@ -12,6 +12,7 @@ import dev.slicerelay.protocol.FrameSocket;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.testkit.Polling;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -145,14 +146,26 @@ class AuthenticationTest {
     }
 
     @Test
+    void createsTokensAndCertificatesDespiteStaleSequences() throws Exception {
+        relay.security.rotateCertificate();
+        relay.database.execute(
+                "ALTER TABLE slicerelay.credential ALTER id RESTART; ALTER TABLE slicerelay.tls_identity ALTER generation RESTART");
+
+        String fingerprint = relay.security.rotateCertificate();
+
+        assertThat(relay.createToken("2").fingerprint()).isEqualTo(fingerprint);
+        assertThat(relay.tokens.listTokens()).map(TokenStore.TokenInfo::id).containsExactly(1L, 2L);
+    }
+
+    @Test
     void sourceStoresNoOfficeSecretAndIgnoresDefaultPrivileges() {
         assertThat(relay.database.queryRows("TABLE slicerelay.credential"))
                 .singleElement()
                 .asString()
                 .doesNotContain(token.secret());
         assertThat(relay.database.queryRows("SELECT has_table_privilege('public', oid, 'SELECT')::text FROM pg_class"
-                        + " WHERE relnamespace = 'slicerelay'::regnamespace AND relkind = 'r'"))
-                .containsExactly("false", "false", "false");
+                        + " WHERE relname IN ('security', 'tls_identity', 'credential', 'revocation')"))
+                .containsExactly("false", "false", "false", "false");
     }
 
     private static Token readReplacement(FrameSocket session) throws IOException {

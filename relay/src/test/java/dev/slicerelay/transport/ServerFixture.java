@@ -3,6 +3,7 @@ package dev.slicerelay.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.capture.Installer;
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.delivery.SessionAcceptor;
@@ -16,12 +17,14 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.TlsClient;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.TemporaryDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.Socket;
@@ -53,6 +56,7 @@ final class ServerFixture implements AutoCloseable {
 
     volatile AdminHandler adminHandler = (json, parts) -> parts.accept(json);
 
+    private final TemporaryDirectory directory = TemporaryDirectory.create("credentials");
     private final Source source;
     private final Authenticator authenticator;
     private final RelayServer server;
@@ -65,13 +69,16 @@ final class ServerFixture implements AutoCloseable {
     ServerFixture(PendingConnections pending) throws SQLException {
         database = PostgresServer.getShared().createDatabase();
         database.execute("CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1), (2);"
-                + " CREATE SCHEMA slicerelay; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
-        database.execute(SecurityStore.getInstallScript());
+                + " ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
         source = Source.open(database.getTarget());
+        new Installer(source)
+                .install(
+                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
+                        List.of(SecurityStore.getInstallScript()));
         security = new SecurityStore(source);
         security.initialize();
         tokens = new TokenStore(source);
-        authenticator = Authenticator.start(source);
+        authenticator = Authenticator.start(source, directory.path());
         server = new RelayServer(
                 new Endpoint("127.0.0.1", 0),
                 authenticator,
@@ -145,6 +152,7 @@ final class ServerFixture implements AutoCloseable {
         server.close();
         authenticator.close();
         source.close();
+        directory.close();
     }
 
     private final class EchoAcceptor implements SessionAcceptor {

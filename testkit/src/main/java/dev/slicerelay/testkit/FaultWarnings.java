@@ -22,7 +22,7 @@ public final class FaultWarnings {
             "the database system is");
 
     public static final String DAMAGED_RELAY_DISK =
-            "The checkpoint in \\S+ is unusable|Cannot read log segment|fails its checksum";
+            "The checkpoint in \\S+ is unusable|Cannot read log segment|Cannot read the saved credentials|fails its checksum";
 
     private FaultWarnings() {}
 }

@@ -1,0 +1,55 @@
+package dev.slicerelay.security;
+
+import dev.slicerelay.delivery.Grant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the source stores about one token.
+ *
+ * @param uid identifies the token through rotations, in every history of the source
+ */
+record Credential(String uid, String officeId, long createdMicros, Secret secret, Presence presence) {
+    /**
+     * The token's secret and the progress of its rotation.
+     *
+     * @param generation the number of completed rotations
+     * @param fingerprint the certificate that the office pins
+     */
+    record Secret(
+            long generation,
+            String hash,
+            String fingerprint,
+            @Nullable String rotationNonce,
+            @Nullable String nextHash) {
+        /** Returns whether this has a step of a rotation that {@code stored} lacks. */
+        boolean supersedes(Secret stored) {
+            return hash.equals(stored.hash) ? countSteps() > stored.countSteps() : generation >= stored.generation;
+        }
+
+        private int countSteps() {
+            return (rotationNonce == null ? 0 : 1) + (nextHash == null ? 0 : 1);
+        }
+    }
+
+    /**
+     * The token's relation to the offices table, in one history of the source.
+     *
+     * @param observedHorizon the horizon to which {@code officeExists} refers
+     * @param absentSinceMicros when the office's row was removed, or 0 if it exists and the token is not suspended
+     */
+    record Presence(long firstHorizon, long observedHorizon, boolean officeExists, long absentSinceMicros) {
+        Grant toGrant() {
+            if (absentSinceMicros == 0) {
+                return new Grant(Grant.Scope.SLICE, firstHorizon);
+            }
+            return new Grant(officeExists ? Grant.Scope.SUSPENDED : Grant.Scope.ABSENT, firstHorizon);
+        }
+    }
+
+    /** Returns {@code stored}, another version of this token, with the later of the two secrets. */
+    Credential mergeStored(Credential stored) {
+        return secret.supersedes(stored.secret)
+                ? new Credential(uid, stored.officeId, stored.createdMicros, secret, stored.presence)
+                : stored;
+    }
+}

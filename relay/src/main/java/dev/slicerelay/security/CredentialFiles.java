@@ -1,0 +1,135 @@
+package dev.slicerelay.security;
+
+import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.MalformedDataException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The credentials that a relay knows, in one checksummed file for each installation that it has served. */
+final class CredentialFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(CredentialFiles.class);
+    private static final int FORMAT_VERSION = 1;
+
+    private final Path directory;
+
+    CredentialFiles(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns nothing if the file is missing or damaged. */
+    Optional<Credentials> readCredentials(long installationId) {
+        Path file = resolveFile(installationId);
+        try {
+            ByteReader input = new ByteReader(Files.readAllBytes(file));
+            long version = input.readVarint();
+            byte[] body = input.readBytes();
+            if (version != FORMAT_VERSION || input.readSigned() != FileOperations.computeChecksum(body, body.length)) {
+                throw new MalformedDataException("wrong checksum, or unknown format version " + version);
+            }
+            return Optional.of(decodeCredentials(installationId, new ByteReader(body)));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException | MalformedDataException e) {
+            LOG.warn("Cannot read the saved credentials in {}, so only the source's apply: {}", file, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    void writeCredentials(Credentials credentials) throws IOException {
+        byte[] body = encodeCredentials(credentials);
+        ByteWriter output = new ByteWriter();
+        output.writeVarint(FORMAT_VERSION);
+        output.writeBytes(body);
+        output.writeSigned(FileOperations.computeChecksum(body, body.length));
+        FileOperations.replacePrivateFile(resolveFile(credentials.settings().installationId()), output.toByteArray());
+    }
+
+    private Path resolveFile(long installationId) {
+        return directory.resolve(HexFormat.of().toHexDigits(installationId));
+    }
+
+    private static byte[] encodeCredentials(Credentials credentials) {
+        ByteWriter output = new ByteWriter();
+        output.writeBytes(credentials.settings().commandSecret());
+        output.writeString(credentials.settings().adminPassword());
+        output.writeList(credentials.settings().identities(), identity -> {
+            output.writeBytes(identity.certificate());
+            output.writeBytes(identity.privateKey());
+        });
+        output.writeList(credentials.tokens().values(), token -> writeToken(output, token));
+        output.writeList(credentials.revocations(), revocation -> {
+            output.writeString(revocation.id());
+            writeOptional(output, revocation.officeId());
+        });
+        output.writeList(credentials.restoreRequests(), output::writeString);
+        return output.toByteArray();
+    }
+
+    private static Credentials decodeCredentials(long installationId, ByteReader input) {
+        SecuritySettings settings = new SecuritySettings(
+                installationId,
+                input.readBytes(),
+                input.readString(),
+                input.readList(() -> new TlsIdentity(input.readBytes(), input.readBytes())));
+        Map<String, Credential> tokens = new LinkedHashMap<>();
+        input.readList(() -> readToken(input)).forEach(token -> tokens.put(token.uid(), token));
+        return new Credentials(
+                settings,
+                tokens,
+                Set.copyOf(input.readList(() -> new Credentials.Revocation(input.readString(), readOptional(input)))),
+                Set.copyOf(input.readList(input::readString)));
+    }
+
+    private static void writeToken(ByteWriter output, Credential token) {
+        output.writeString(token.uid());
+        output.writeString(token.officeId());
+        output.writeSigned(token.createdMicros());
+        output.writeSigned(token.secret().generation());
+        output.writeString(token.secret().hash());
+        output.writeString(token.secret().fingerprint());
+        writeOptional(output, token.secret().rotationNonce());
+        writeOptional(output, token.secret().nextHash());
+        output.writeSigned(token.presence().firstHorizon());
+        output.writeSigned(token.presence().observedHorizon());
+        output.writeBoolean(token.presence().officeExists());
+        output.writeSigned(token.presence().absentSinceMicros());
+    }
+
+    private static Credential readToken(ByteReader input) {
+        return new Credential(
+                input.readString(),
+                input.readString(),
+                input.readSigned(),
+                new Credential.Secret(
+                        input.readSigned(),
+                        input.readString(),
+                        input.readString(),
+                        readOptional(input),
+                        readOptional(input)),
+                new Credential.Presence(
+                        input.readSigned(), input.readSigned(), input.readBoolean(), input.readSigned()));
+    }
+
+    private static void writeOptional(ByteWriter output, @Nullable String text) {
+        output.writeBoolean(text != null);
+        if (text != null) {
+            output.writeString(text);
+        }
+    }
+
+    private static @Nullable String readOptional(ByteReader input) {
+        return input.readBoolean() ? input.readString() : null;
+    }
+}

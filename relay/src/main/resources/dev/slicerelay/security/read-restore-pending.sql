@@ -1,0 +1,1 @@
+SELECT EXISTS (SELECT FROM slicerelay.security WHERE restore_pending)

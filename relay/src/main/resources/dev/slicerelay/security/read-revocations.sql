@@ -1,0 +1,1 @@
+SELECT id, office_id FROM slicerelay.revocation

@@ -1,0 +1,1 @@
+UPDATE slicerelay.security SET restore_request = gen_random_uuid(), revision = DEFAULT

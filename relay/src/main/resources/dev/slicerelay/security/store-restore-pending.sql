@@ -1,0 +1,1 @@
+UPDATE slicerelay.security SET restore_pending = ?, revision = DEFAULT

@@ -1,0 +1,142 @@
+package dev.slicerelay.system;
+
+import static dev.slicerelay.system.ClusterFixture.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.RelayProcess;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Relays keep the credential changes that a failover or a restore takes from the source. */
+class CredentialRestoreTest {
+    @AutoClose
+    private final PostgresServer server = PostgresServer.start();
+
+    private final Database source = server.createDatabase("source");
+    private final Path backup = server.getDataDirectory().resolveSibling("backup");
+
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture(source);
+
+    private final LocalCluster cluster = fixture.getCluster();
+
+    @BeforeEach
+    void installSchema() {
+        fixture.allowWarning(FaultWarnings.LOST_DATABASE);
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        fixture.allowWarning("revoked|accept-history");
+        ShopSchema.install(fixture);
+    }
+
+    @Test
+    void acceptHistoryRestoresRotationsAndNewTokensButNoRevokedToken() {
+        createBackup();
+        RelayProcess relay = cluster.startRelay();
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        runCommand("token", "create", "--office", "2");
+        runCommand("token", "create", "--office", "3");
+        runCommand("token", "revoke", "--id", "2");
+        String password = runCommand("console-password", "--rotate");
+        Token rotatedToken = rotateCredentials(office);
+
+        relay.kill();
+        restoreBackup();
+        runCommand("token", "revoke", "--office", "3");
+        relay.start();
+        awaitReportedLoss();
+        runCommand("accept-history");
+
+        assertThat(runCommand("certificate", "show")).contains(rotatedToken.fingerprint());
+        assertThat(runCommand("console-password")).isEqualTo(password);
+        assertThat(fixture.readJson("token", "list"))
+                .map(token ->
+                        token.path("office").asText() + " " + (token.path("id").asInt() > 3))
+                .containsExactly("1 false", "2 true");
+        relay.kill();
+        FileTrees.deleteTree(relay.getDataDirectory());
+        relay.start();
+        source.execute("UPDATE customer SET name = 'new history'");
+        fixture.awaitExactSlices();
+        assertThat(Token.readFile(office.getTokenFile())).isEqualTo(rotatedToken);
+    }
+
+    @Test
+    void newInstallationRestoresNothing() {
+        fixture.allowWarning("wrong relay identity");
+        createBackup();
+        cluster.startRelay();
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        Token firstToken = Token.readFile(office.getTokenFile());
+        String password = runCommand("console-password");
+        Token rotatedToken = rotateCredentials(office);
+        office.stop();
+        restoreBackup();
+        awaitReportedLoss();
+
+        runCommand("accept-history", "--new-installation");
+        cluster.createAllTokens();
+        OfficeProcess stagingOffice = cluster.startOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        office.start();
+
+        Polling.waitUntil(
+                "a refusal of the relay", TIMEOUT, () -> office.readLog().contains("wrong relay identity"));
+        Token stagingToken = Token.readFile(stagingOffice.getTokenFile());
+        assertThat(stagingToken.installationId()).isNotEqualTo(firstToken.installationId());
+        assertThat(stagingToken.fingerprint()).isNotIn(firstToken.fingerprint(), rotatedToken.fingerprint());
+        assertThat(runCommand("console-password")).isNotEqualTo(password);
+        assertThat(fixture.readJson("token", "list")).hasSize(3);
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.tls_identity"))
+                .isOne();
+    }
+
+    /** Returns the office's new token, which the relay has read back from the source. */
+    private Token rotateCredentials(OfficeProcess office) {
+        runCommand("certificate", "rotate");
+        runCommand("token", "rotate", "--all");
+        Polling.waitUntil(
+                "the rotation",
+                TIMEOUT,
+                () -> !fixture.readJson("token", "list")
+                        .path(0)
+                        .path("rotationPending")
+                        .asBoolean());
+        fixture.awaitExactSlices();
+        return Token.readFile(office.getTokenFile());
+    }
+
+    private void awaitReportedLoss() {
+        Polling.waitUntil(
+                "status names the loss",
+                TIMEOUT,
+                () -> cluster.runHelperCommand("status").stdout().contains("has lost tokens or certificates"));
+    }
+
+    private void createBackup() {
+        server.stop();
+        FileTrees.copyTree(server.getDataDirectory(), backup);
+        server.restart();
+    }
+
+    private void restoreBackup() {
+        server.crash();
+        FileTrees.copyTree(backup, server.getDataDirectory());
+        server.restart();
+    }
+
+    private String runCommand(String... arguments) {
+        return cluster.runHelperCommand(arguments).requireSuccess();
+    }
+}
