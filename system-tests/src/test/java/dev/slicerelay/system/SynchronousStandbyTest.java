@@ -2,7 +2,6 @@ package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
@@ -36,14 +35,19 @@ class SynchronousStandbyTest {
 
     @Test
     void initWaitsWithNoLockOnCapturedTables() {
+        fixture.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}");
         setStandbyNames("absent");
-        CompletableFuture<CommandResult> init = CompletableFuture.supplyAsync(source::runInit);
+        CompletableFuture<Void> init = CompletableFuture.runAsync(
+                () -> fixture.installRules(
+                        "{offices: branch, rules: [{table: branch, all_offices: true}, {table: customer, all_offices: true}]}"));
         awaitWaitingCommit();
 
         owner.execute(LOCAL_WRITE);
 
         setStandbyNames("");
-        assertThat(init.join().requireSuccess()).contains("customer");
+        init.join();
+        assertThat(owner.queryRows("SELECT new_row FROM slicerelay.journal"))
+                .containsExactlyInAnyOrder("(1,1,Ada.)", "(2,2,Ben.)");
     }
 
     @Test
