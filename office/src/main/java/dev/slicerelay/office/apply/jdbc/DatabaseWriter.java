@@ -3,12 +3,12 @@ package dev.slicerelay.office.apply.jdbc;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.rows.ApplyMode;
 import dev.slicerelay.office.apply.rows.BulkLoad;
-import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -36,7 +36,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final RetryPass retryPass = new RetryPass();
     private StoredState state;
     private @Nullable Schema storedSchema;
-    private PendingChanges pending;
+    private LocalState local;
     private boolean usable = true;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
@@ -49,17 +49,14 @@ final class DatabaseWriter implements AutoCloseable {
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
         storedSchema = stateTables.readSchema();
-        PendingChanges loaded =
-                new PendingChanges(storedSchema == null ? new Schema(0, List.of(), List.of()) : storedSchema);
+        local = LocalState.readState(dialect, stateTables);
         try {
-            stateTables.scanExceptions(change -> loaded.putChange(change, PendingChanges.Phase.SAVED));
-            loaded.commitTransaction();
+            local.pending().commitTransaction();
             dialect.commitTransaction();
         } catch (SQLException e) {
-            loaded.close();
+            local.pending().close();
             throw e;
         }
-        pending = loaded;
         drift.setRowCount(state.rowCount());
         if (storedSchema != null) {
             // Nothing was watching the database before this connection.
@@ -82,11 +79,18 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     long getExceptionCount(ExceptionEntry.State exceptionState) {
-        return pending.getCommittedCount(exceptionState);
+        return local.pending().getCommittedCount(exceptionState);
     }
 
     List<Integer> listExceptionTables() {
-        return pending.listTables();
+        int tableCount = storedSchema == null ? 0 : storedSchema.tables().size();
+        return local.pending().listTables().stream()
+                .filter(table -> table < tableCount)
+                .toList();
+    }
+
+    List<Warning> listWarnings() {
+        return local.listWarnings();
     }
 
     long getExceptionWriteCount() {
@@ -110,7 +114,7 @@ final class DatabaseWriter implements AutoCloseable {
             return new OfficeDatabase.ExceptionPage(List.of(), cursor, true);
         }
         try {
-            return stateTables.readExceptionPage(storedSchema, cursor, limit);
+            return stateTables.readExceptionPage(local.schema(), cursor, limit);
         } finally {
             runOrInvalidate(dialect::rollbackTransaction);
         }
@@ -121,23 +125,14 @@ final class DatabaseWriter implements AutoCloseable {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.prepareStorage(expectedRowCount));
         }
-        PendingChanges previous = pending;
-        boolean sameSchema = schema.equals(storedSchema);
-        PendingChanges next = sameSchema ? previous : new PendingChanges(schema);
-        try {
-            runWork(
-                    new TransactionWork(
-                            schema,
-                            next,
-                            applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
-                            to,
-                            true),
-                    selectMode(sameSchema, expectedRowCount));
-        } finally {
-            if (!sameSchema) {
-                (schema.equals(storedSchema) ? previous : next).close();
-            }
-        }
+        runWork(
+                new TransactionWork(
+                        schema,
+                        local,
+                        applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
+                        to,
+                        true),
+                selectMode(schema.equals(storedSchema), expectedRowCount));
     }
 
     private ApplyMode selectMode(boolean sameSchema, long expectedRowCount) throws SQLException {
@@ -151,7 +146,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     /** Runs one step of a {@link RetryPass}, and returns whether the pass has more steps. */
     boolean retryExceptions() throws SQLException {
-        if (storedSchema == null || (pending.listTables().isEmpty() && !executor.hasSchemaProblems())) {
+        if (storedSchema == null || (local.pending().listTables().isEmpty() && !executor.hasSchemaProblems())) {
             retryPass.endPass();
             return false;
         }
@@ -159,7 +154,7 @@ final class DatabaseWriter implements AutoCloseable {
             executor.invalidateBinding();
         }
         runWork(
-                new TransactionWork(storedSchema, pending, retryPass.createStep(pending), state::position, false),
+                new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false),
                 ApplyMode.CHECKED);
         return retryPass.hasMoreSteps();
     }
@@ -181,7 +176,10 @@ final class DatabaseWriter implements AutoCloseable {
                 }
                 if (dialect.canMaskViolations()) {
                     pollExternalWrites();
-                    mode = mode == ApplyMode.DIRECT && storedSchema != null && drift.mayHaveOrphans()
+                    mode = mode == ApplyMode.DIRECT
+                                    && storedSchema != null
+                                    && (drift.mayHaveOrphans()
+                                            || !local.orphanTables().isEmpty())
                             ? ApplyMode.CHECKED
                             : mode;
                 }
@@ -205,14 +203,27 @@ final class DatabaseWriter implements AutoCloseable {
                 lastFailure = e;
             } finally {
                 if (!committed) {
-                    lastFailure = rollbackWork(work).orElse(lastFailure);
+                    lastFailure = rollbackWork().orElse(lastFailure);
                 }
             }
         }
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
     }
 
+    /** Commits, and closes the pending changes that a migration has replaced, or has created in vain. */
     private void commitWork(TransactionWork work, WorkExecutor.Result result) throws SQLException {
+        try {
+            commitState(work, result);
+        } finally {
+            for (LocalState candidate : List.of(work.previous(), result.state())) {
+                if (candidate.pending() != local.pending()) {
+                    candidate.pending().close();
+                }
+            }
+        }
+    }
+
+    private void commitState(TransactionWork work, WorkExecutor.Result result) throws SQLException {
         StoredState next =
                 new StoredState(work.to().get(), drift.getRowCount() + result.rowCountDelta(), state.commitCount() + 1);
         runOrInvalidate(() -> stateTables.writeState(state, next));
@@ -225,17 +236,17 @@ final class DatabaseWriter implements AutoCloseable {
         }
         state = next;
         storedSchema = work.schema();
-        pending = work.pending();
+        local = result.state();
         drift.addRowCount(result.rowCountDelta());
-        runOrInvalidate(pending::commitTransaction);
+        runOrInvalidate(local.pending()::commitTransaction);
         result.afterCommit().run();
     }
 
     /** Returns the failure of the rollback, if any. */
-    private Optional<SQLException> rollbackWork(TransactionWork work) {
+    private Optional<SQLException> rollbackWork() {
         try {
             dialect.rollbackTransaction();
-            work.pending().rollbackTransaction();
+            local.pending().rollbackTransaction();
             return Optional.empty();
         } catch (SQLException e) {
             usable = false;
@@ -253,7 +264,7 @@ final class DatabaseWriter implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         try (dialect) {
-            pending.close();
+            local.pending().close();
         }
     }
 }

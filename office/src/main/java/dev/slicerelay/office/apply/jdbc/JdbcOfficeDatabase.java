@@ -58,7 +58,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     current.getExceptionCount(State.RETAINED),
                     current.listExceptionTables(),
                     drift.isAuditRequested(),
-                    deliveryError);
+                    deliveryError,
+                    current.listWarnings());
         });
     }
 

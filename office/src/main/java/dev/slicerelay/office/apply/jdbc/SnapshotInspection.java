@@ -52,14 +52,16 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     /** Takes the snapshot. No delivery may commit during the call. */
     SnapshotInspection(Backend backend, @Nullable Schema stored, Schema schema, DriftMonitor drift)
             throws SQLException {
-        this.stored = stored;
         this.schema = schema;
         this.drift = drift;
         sameSchema = schema.equals(stored);
         orphanFree = sameSchema && drift.mayHaveOrphans();
         reader = backend.openReader();
         try {
-            new StateTables(reader).readState();
+            StateTables stateTables = new StateTables(reader);
+            stateTables.readState();
+            this.stored = stored == null || sameSchema ? stored : stateTables.readLocalSchema();
+            storedRowCount = sameSchema ? stateTables.countRetiredRows(schema) : 0;
         } catch (SQLException e) {
             reader.close();
             throw e;

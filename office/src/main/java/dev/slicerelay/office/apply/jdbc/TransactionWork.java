@@ -3,14 +3,13 @@ package dev.slicerelay.office.apply.jdbc;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
-import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import java.util.function.Supplier;
 
 /** What one transaction does. It commits even without any effect on rows or exceptions if {@code isDelivery}. */
 record TransactionWork(
         Schema schema,
-        PendingChanges pending,
+        LocalState previous,
         SqlConsumer<ChangeApplier> action,
         Supplier<Position> to,
         boolean isDelivery) {}

@@ -1,18 +1,26 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.Migration;
+import dev.slicerelay.office.apply.migration.TableRemovals;
 import dev.slicerelay.office.apply.rows.ApplyMode;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
+import dev.slicerelay.office.apply.rows.OrphanTable;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +42,11 @@ final class WorkExecutor {
     private long catalogVersion;
     private List<String> schemaProblems = List.of();
 
-    /** Uncommitted work. The caller runs {@code afterCommit} once the commit has succeeded. */
-    record Result(long rowCountDelta, Runnable afterCommit) {}
+    /**
+     * Uncommitted work. The caller runs {@code afterCommit} once the commit has succeeded. If {@code state} has new pending
+     * changes, the caller closes them or the previous ones.
+     */
+    record Result(LocalState state, long rowCountDelta, Runnable afterCommit) {}
 
     WorkExecutor(Dialect dialect, StateTables stateTables, DriftMonitor drift) {
         this.dialect = dialect;
@@ -62,15 +73,19 @@ final class WorkExecutor {
                 || (!assumesSameCatalog(mode) && dialect.readCatalogVersion() != catalogVersion)) {
             return Optional.of(executeWithMigration(work, mode, storedSchema));
         }
-        ChangeApplier applier = new ChangeApplier(dialect, bound, work.pending(), mode, () -> {});
-        applyRows(work, applier);
-        if (!saveExceptions(work, bound, applier.getWriter()) && !work.isDelivery()) {
+        LocalState previous = work.previous();
+        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), mode, () -> {});
+        work.action().accept(applier);
+        finishChanges(applier);
+        boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
+        LocalState next = pruneOrphans(previous, previous.orphanTables(), bound, applier.getWriter());
+        if (!changedExceptions && next.equals(previous) && !work.isDelivery()) {
             return Optional.empty();
         }
         // Rebuilding an index changes the version but no definition.
         long nextCatalogVersion = mode == ApplyMode.BULK ? dialect.readCatalogVersion() : catalogVersion;
         return Optional.of(
-                new Result(applier.getWriter().getRowCountDelta(), () -> catalogVersion = nextCatalogVersion));
+                new Result(next, applier.getWriter().getRowCountDelta(), () -> catalogVersion = nextCatalogVersion));
     }
 
     /** Returns whether the version is read only after the writes, which saves a round trip. The fallback reads it first. */
@@ -81,42 +96,119 @@ final class WorkExecutor {
     private Result executeWithMigration(TransactionWork work, ApplyMode mode, @Nullable Schema storedSchema)
             throws SQLException {
         boundSchema = null;
-        boolean sameSchema = work.schema().equals(storedSchema);
-        if (!sameSchema) {
-            stateTables.replaceSchema(work.schema());
-        }
         catalogVersion = dialect.readCatalogVersion();
-        Migration migration = new Migration(dialect, storedSchema, work.schema());
+        LocalState previous = work.previous();
+        boolean sameSchema = work.schema().equals(storedSchema);
+        int replicatedCount = storedSchema == null ? 0 : storedSchema.tables().size();
+        TableRemovals removals =
+                new TableRemovals(dialect, previous.schema(), replicatedCount, work.schema(), !sameSchema);
+        LocalState state = storeSchema(previous, work.schema(), removals, sameSchema);
+        Result result = null;
+        try {
+            Migration migration = new Migration(dialect, storedSchema == null ? null : previous.schema(), removals);
+            Result migrated = runMigration(migration, work, mode, state, storedSchema);
+            result = removals.listBlockableTables().isEmpty()
+                    ? migrated
+                    : new Result(
+                            dropEmptiedTables(migrated.state(), work.schema()),
+                            migrated.rowCountDelta(),
+                            migrated.afterCommit());
+            return result;
+        } finally {
+            if (state.pending() != previous.pending()
+                    && (result == null || state.pending() != result.state().pending())) {
+                state.pending().close();
+            }
+        }
+    }
+
+    /** Returns {@code previous} if neither the delivered schema nor the local one changes. */
+    private LocalState storeSchema(LocalState previous, Schema delivered, TableRemovals removals, boolean sameSchema)
+            throws SQLException {
+        if (sameSchema && removals.getLocalSchema().equals(previous.schema())) {
+            return previous;
+        }
+        // After a schema change, the relay sends the changes of replicated tables again.
+        Map<Integer, Integer> keptTables = new TreeMap<>(removals.getRetiredIndexes());
+        for (int table = 0; sameSchema && table < delivered.tables().size(); table++) {
+            keptTables.put(table, table);
+        }
+        stateTables.replaceSchema(delivered, removals.getLocalSchema(), keptTables);
+        return LocalState.readState(dialect, stateTables);
+    }
+
+    private Result runMigration(
+            Migration migration, TransactionWork work, ApplyMode mode, LocalState state, @Nullable Schema storedSchema)
+            throws SQLException {
+        boolean sameSchema = work.schema().equals(storedSchema);
         BoundSchema bound = migration.prepareTables();
         if (migration.hasChangedCatalog()) {
             catalogVersion = dialect.readCatalogVersion();
         }
         ChangeApplier applier =
-                new ChangeApplier(dialect, bound, work.pending(), mode, migration::createPostponedIndexes);
+                new ChangeApplier(dialect, bound, state.pending(), mode, migration::createPostponedIndexes);
+        ChangeWriter writer = applier.getWriter();
         if (!sameSchema) {
-            migration.scanInitialUpdates(bound, chunk -> applier.applyChunks(List.of(chunk), 0, 0));
+            migration.scanChanges(bound, chunk -> applier.applyChunks(List.of(chunk), 0, 0));
         }
-        applyRows(work, applier);
+        // A retry step reads the previous pending changes.
+        if (work.isDelivery() || state.equals(work.previous())) {
+            work.action().accept(applier);
+        }
         if (!sameSchema) {
-            new OrphanEvictor(dialect, bound, work.pending(), applier.getWriter())
-                    .evictOrphans(migration.listUncheckedKeys());
+            applier.finishChanges();
+            List<ForeignKey> uncheckedKeys =
+                    migration.listUncheckedKeys(work.previous().orphanTables());
+            new OrphanEvictor(dialect, bound, state.pending(), writer, uncheckedKeys).evictOrphans();
         }
+        finishChanges(applier);
         migration.finishTables();
-        saveExceptions(work, bound, applier.getWriter());
-        boolean needsRecount = migration.mayHaveChangedRowCount();
-        long rowCount = needsRecount ? migration.countRows() : 0;
-        long rowCountDelta = needsRecount
-                ? rowCount - drift.getRowCount()
-                : applier.getWriter().getRowCountDelta();
-        return new Result(rowCountDelta, () -> {
+        saveExceptions(state.pending(), bound, writer);
+        LocalState next = pruneOrphans(state, new OrphanTable(dialect).readTables(), bound, writer);
+        boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
+                || !state.schema().equals(work.schema());
+        boolean needsRecount = migration.mayHaveChangedRowCount() || (!sameSchema && hasRetiredTables);
+        long rowCount = needsRecount ? countRows(work.schema()) : 0;
+        return new Result(next, needsRecount ? rowCount - drift.getRowCount() : writer.getRowCountDelta(), () -> {
             if (needsRecount) {
                 drift.setRowCount(rowCount);
             }
-            recordMigration(migration, bound, storedSchema == null);
+            recordMigration(migration, storedSchema == null);
+            boundSchema = sameSchema && !migration.hasChangedCatalog() ? bound : null;
         });
     }
 
-    private void recordMigration(Migration migration, BoundSchema bound, boolean isFirstSchema) {
+    /** Drops the tables that were retired only because a row might have stayed in them. */
+    private LocalState dropEmptiedTables(LocalState state, Schema delivered) throws SQLException {
+        TableRemovals removals =
+                new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
+        new Migration(dialect, state.schema(), removals).prepareTables();
+        return storeSchema(state, delivered, removals, true);
+    }
+
+    /** Returns {@code state} with those of {@code tables} that still have an orphan. */
+    private LocalState pruneOrphans(LocalState state, List<Integer> tables, BoundSchema bound, ChangeWriter writer)
+            throws SQLException {
+        List<Integer> remaining = new ArrayList<>();
+        for (int table : tables) {
+            if (new OrphanTable(dialect).pruneEntries(bound, state.pending(), writer, table)) {
+                remaining.add(table);
+            }
+        }
+        return new LocalState(state.schema(), state.pending(), remaining);
+    }
+
+    private long countRows(Schema schema) throws SQLException {
+        long count = stateTables.countRetiredRows(schema);
+        for (Table table : schema.tables()) {
+            count += dialect.getSession()
+                    .queryLong("SELECT count(*) FROM "
+                            + dialect.getTableName(table).toSql());
+        }
+        return count;
+    }
+
+    private void recordMigration(Migration migration, boolean isFirstSchema) {
         if (isFirstSchema) {
             drift.recordNoOrphans();
         } else if (migration.hasRestoredObjects()) {
@@ -126,11 +218,9 @@ final class WorkExecutor {
             LOG.warn("Some indexes or triggers cannot be created yet: {}", migration.getProblems());
         }
         schemaProblems = migration.getProblems();
-        boundSchema = migration.hasChangedCatalog() ? null : bound;
     }
 
-    private void applyRows(TransactionWork work, ChangeApplier applier) throws SQLException {
-        work.action().accept(applier);
+    private void finishChanges(ChangeApplier applier) throws SQLException {
         applier.finishChanges();
         // A cascading foreign key that was added after the catalog was read has not been checked.
         if (dialect.hasConcurrentWriters() && dialect.readCatalogVersion() != catalogVersion) {
@@ -138,11 +228,10 @@ final class WorkExecutor {
         }
     }
 
-    private boolean saveExceptions(TransactionWork work, BoundSchema bound, ChangeWriter writer) throws SQLException {
-        return work.pending().isInTransaction()
-                && work.pending()
-                        .saveChanges(
-                                stateTables,
-                                changes -> writer.readStoredSizes(bound.getTable(changes.getFirst().table), changes));
+    private boolean saveExceptions(PendingChanges pending, BoundSchema bound, ChangeWriter writer) throws SQLException {
+        return pending.isInTransaction()
+                && pending.saveChanges(
+                        stateTables,
+                        changes -> writer.readStoredSizes(bound.getTable(changes.getFirst().table), changes));
     }
 }

@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,6 +40,8 @@ public final class Migration {
     private final @Nullable Schema stored;
     private final Schema schema;
     private final SchemaObjects objects;
+    private final TableRemovals removals;
+    private final List<TableMapping> mappings = new ArrayList<>();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
@@ -48,10 +51,12 @@ public final class Migration {
     private boolean keptAllRows;
     private boolean discardedValues;
 
-    public Migration(Dialect dialect, @Nullable Schema stored, Schema schema) {
+    /** Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}. */
+    public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals) {
+        this.removals = removals;
         this.dialect = dialect;
         this.stored = stored;
-        this.schema = schema;
+        schema = removals.getLocalSchema();
         session = dialect.getSession();
         statements = dialect.getSchemaStatements();
         objects = new SchemaObjects(dialect, schema);
@@ -77,10 +82,9 @@ public final class Migration {
     }
 
     public BoundSchema prepareTables() throws SQLException {
-        LocalCatalog catalog = dialect.readCatalog();
+        LocalCatalog catalog = removals.getCatalog();
         requireDistinctNames(catalog);
         SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
-        List<TableMapping> mappings = new ArrayList<>();
         for (int table = 0; table < schema.tables().size(); table++) {
             TableMapping mapping = schemaMapping.mapTable(table);
             if (mapping == null) {
@@ -99,8 +103,9 @@ public final class Migration {
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
         }
-        if (stored != null && !stored.equals(schema)) {
-            new TableSetMigration(dialect, objects).migrateTables(catalog, stored, schemaMapping, mappings);
+        if (stored != null
+                && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
+            new TableSetMigration(dialect, objects).migrateTables(catalog, stored, removals, mappings);
         }
         for (TableMapping mapping : mappings) {
             if (mapping.previous() != null) {
@@ -134,12 +139,18 @@ public final class Migration {
                                                 && column.column().id() == known.id()));
     }
 
-    /** Visits the updates that must follow {@link #prepareTables} and precede the delivery's rows. */
-    public void scanInitialUpdates(BoundSchema bound, SqlSession.SqlConsumer<Message.Chunk> consumer)
-            throws SQLException {
+    /**
+     * Visits the changes that must follow {@link #prepareTables} and precede the delivery's: the deletes from retired tables, and
+     * the initial values of added columns that the office already had as local ones.
+     */
+    public void scanChanges(BoundSchema bound, SqlSession.SqlConsumer<Message.Chunk> consumer) throws SQLException {
+        for (int table : removals.listBlockableTables()) {
+            TableChanges.scanChanges(dialect, bound.getTable(table), Operation.DELETE, Map.of(), consumer);
+        }
         for (Map.Entry<Integer, Map<Integer, String>> entry : unwrittenValuesByTable.entrySet()) {
             if (!entry.getValue().isEmpty()) {
-                InitialValueUpdates.scanUpdates(dialect, bound.getTable(entry.getKey()), entry.getValue(), consumer);
+                TableChanges.scanChanges(
+                        dialect, bound.getTable(entry.getKey()), Operation.UPDATE, entry.getValue(), consumer);
             }
         }
     }
@@ -151,12 +162,14 @@ public final class Migration {
         }
     }
 
-    /** Returns the foreign keys against which the rows that the office already had have never been checked. */
-    public List<ForeignKey> listUncheckedKeys() {
+    /** Returns the foreign keys that stored rows may violate: the new ones, and those of {@code storedOrphanTables}. */
+    public List<ForeignKey> listUncheckedKeys(List<Integer> storedOrphanTables) {
         Set<String> checkedNames = new HashSet<>();
         if (stored != null) {
             for (ForeignKey key : stored.foreignKeys()) {
-                checkedNames.add(SchemaObjects.getForeignKeyName(stored, key));
+                if (!storedOrphanTables.contains(key.childTable())) {
+                    checkedNames.add(SchemaObjects.getForeignKeyName(stored, key));
+                }
             }
         }
         return schema.foreignKeys().stream()
@@ -189,16 +202,6 @@ public final class Migration {
             statements.addForeignKeys(additions);
             changedCatalog = true;
         }
-    }
-
-    public long countRows() throws SQLException {
-        long[] count = new long[1];
-        for (Table table : schema.tables()) {
-            session.scanRows(
-                    "SELECT count(*) FROM " + dialect.getTableName(table).toSql(),
-                    result -> count[0] += result.getLong(1));
-        }
-        return count[0];
     }
 
     private void createIndexes(LocalCatalog catalog, IntPredicate tableFilter) throws SQLException {

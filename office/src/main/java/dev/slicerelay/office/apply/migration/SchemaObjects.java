@@ -53,19 +53,10 @@ final class SchemaObjects {
         this.schema = schema;
     }
 
-    /** Returns whether the office created {@code table}, or has passed it to {@link #markReplicated}. */
+    /** Returns whether the office created {@code table}, or marked it as formerly replicated in format version 1. */
     static boolean wasReplicated(LocalTable table) {
         return table.managed()
                 || table.indexes().stream().anyMatch(index -> index.name().startsWith(MARKER_PREFIX));
-    }
-
-    /** Distinguishes a formerly replicated table from a local one, by an index that has no entries. */
-    void markReplicated(LocalTable table) throws SQLException {
-        if (!table.managed()) {
-            dialect.getSession()
-                    .executeSql("CREATE INDEX IF NOT EXISTS " + formatName(MARKER_PREFIX, List.of(table.name()))
-                            + " ON " + table.name().toSql() + " ((1 + 0)) WHERE false");
-        }
     }
 
     /** Returns the tables that {@link #dropObsoleteObjects} alters, including both ends of each foreign key. */

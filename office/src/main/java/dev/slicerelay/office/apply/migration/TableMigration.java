@@ -43,10 +43,10 @@ final class TableMigration {
         name = dialect.getTableName(mapping.table());
     }
 
-    /** Returns, by column index, the expressions of the initial values that {@link InitialValueUpdates} must write. */
+    /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
     Map<Integer, String> migrateTable() throws SQLException {
         if (mapping.reloaded()) {
-            requireNoLocalData();
+            requireNoLocalChildren();
             session.executeSql("DELETE FROM " + name.toSql());
         }
         boolean replacesKey = mapping.keyChanged()
@@ -141,15 +141,9 @@ final class TableMigration {
         }
     }
 
-    private void requireNoLocalData() throws SQLException {
+    private void requireNoLocalChildren() throws SQLException {
         String problem =
                 "the key of table " + name + " has changed at the source, so all its rows must be replaced, but ";
-        for (String column : local.listLocalColumns(previous)) {
-            if (hasValues(column)) {
-                throw new OfficeDatabaseException(
-                        problem + "its local column " + column + " has values; save them and drop the column");
-            }
-        }
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
             if (session.hasRows("SELECT 1 FROM " + key.child().toSql() + " c JOIN " + name.toSql() + " p ON "
                     + key.formatJoin("c"))) {

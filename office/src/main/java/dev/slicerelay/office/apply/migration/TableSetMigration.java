@@ -3,27 +3,27 @@ package dev.slicerelay.office.apply.migration;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
-import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The first step of a {@link Migration} to another schema: locks the altered tables, and removes and renames tables. */
 final class TableSetMigration {
-    private static final Logger LOG = LoggerFactory.getLogger(TableSetMigration.class);
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -37,18 +37,28 @@ final class TableSetMigration {
         statements = dialect.getSchemaStatements();
     }
 
-    void migrateTables(LocalCatalog catalog, Schema stored, SchemaMapping schemaMapping, List<TableMapping> mappings)
+    void migrateTables(LocalCatalog catalog, Schema stored, TableRemovals removals, List<TableMapping> mappings)
             throws SQLException {
         List<LocalTable> storedTables = findLocalTables(catalog, stored.tables());
-        List<LocalTable> removedTables = findLocalTables(catalog, schemaMapping.listRemovedTables());
-        statements.lockTables(listAlteredTables(catalog, storedTables, removedTables, mappings));
+        List<LocalTable> removedTables = findLocalTables(catalog, removals.listDroppedTables());
+        Set<TableName> lockedTables = listAlteredTables(catalog, storedTables, removedTables, mappings);
+        removals.listUnblockableTables().forEach(table -> lockedTables.add(dialect.getTableName(table)));
+        statements.lockTables(lockedTables);
         objects.dropObsoleteObjects(storedTables);
-        for (Table table : schemaMapping.listRemovedTables().reversed()) {
-            LocalTable local = catalog.findTable(dialect.getTableName(table));
-            if (local != null) {
-                removeTable(table, local);
+        for (LocalTable table : removedTables) {
+            session.executeSql("DROP TABLE " + table.name().toSql());
+        }
+        for (Table table : removals.listUnblockableTables()) {
+            LocalTable local = catalog.getTable(dialect.getTableName(table));
+            new LocalValues(dialect).saveWhere(table, local, "true");
+            session.executeSql("DELETE FROM " + local.name().toSql());
+        }
+        for (TableMapping mapping : mappings) {
+            if (mapping.reloaded() && mapping.previous() != null) {
+                new LocalValues(dialect).saveWhere(mapping.previous(), mapping.local(), "true");
             }
         }
+        renameSavedValues(mappings);
         renameTables(mappings);
     }
 
@@ -84,35 +94,20 @@ final class TableSetMigration {
                 .toList();
     }
 
-    /**
-     * A table that the user made or extended, or that local objects need, stays with the rows that local data needs. The
-     * source may only be replacing the foreign key that reaches it.
-     */
-    private void removeTable(Table previous, LocalTable table) throws SQLException {
-        List<String> localColumns = table.listLocalColumns(previous);
-        table.requireNoInheritanceChild();
-        String name = table.name().toSql();
-        List<LocalForeignKey> keys = dialect.readCatalog().getForeignKeysTo(table.name()).stream()
-                .filter(key -> !key.child().equals(table.name()))
-                .toList();
-        if (table.managed()
-                && keys.isEmpty()
-                && table.columns().size() <= previous.columns().size()
-                && !statements.hasLocalObjects(table.name())
-                && dialect.runInSavepoint(() -> session.executeSql("DROP TABLE " + name)) == null) {
-            return;
+    private void renameSavedValues(List<TableMapping> mappings) throws SQLException {
+        List<LocalValues.Rename> renames = new ArrayList<>();
+        for (TableMapping mapping : mappings) {
+            Map<String, String> columnNames = new HashMap<>();
+            for (ColumnMapping column : mapping.columns()) {
+                if (column.previous() != null) {
+                    columnNames.put(column.previous().name(), column.column().name());
+                }
+            }
+            if (mapping.previous() != null && mapping.isAltered()) {
+                renames.add(new LocalValues.Rename(mapping.previous(), mapping.table(), columnNames));
+            }
         }
-        objects.markReplicated(table);
-        session.executeSql("DELETE FROM " + name + " AS p WHERE true"
-                + SqlText.joinEach(
-                        keys,
-                        "",
-                        key -> " AND NOT EXISTS (SELECT 1 FROM " + key.child().toSql() + " c WHERE "
-                                + key.formatJoin("c") + ")")
-                + SqlText.joinEach(localColumns, "", column -> " AND p." + SqlText.quoteName(column) + " IS NULL"));
-        LOG.warn(
-                "Table {} is no longer replicated. It remains as a local table with the rows that have local values or children",
-                table.name());
+        new LocalValues(dialect).renameEntries(renames);
     }
 
     /** Renames through temporary names, since tables may have swapped theirs. */

@@ -2,22 +2,29 @@ package dev.slicerelay.office.apply.rows;
 
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns stored rows that violate a new foreign key into held inserts, as a fresh load would. The source can have such
- * rows under a NOT VALID key, and no delivery names them, because they have not changed.
+ * Turns stored rows that violate a new foreign key, and their descendants, into held inserts, as a fresh load would. The
+ * source can have such rows under a NOT VALID key, and the office can have an outdated version of a row that is valid now.
+ *
+ * <p>An attempt deletes all of them as one group, in a savepoint. A row whose delete is blocked retains its ancestors, so
+ * their other descendants need not leave. The attempt is then undone, and repeated without the blocked rows. Each repetition
+ * excludes more rows, so this ends, usually with the second attempt. Orphans that stay are listed in {@link OrphanTable}.
  */
 public final class OrphanEvictor {
     private static final int MAX_BATCH_BYTES = 128 * 1024;
@@ -26,88 +33,157 @@ public final class OrphanEvictor {
     private final BoundSchema schema;
     private final PendingChanges pending;
     private final ChangeWriter writer;
-    private final ReferenceChecker checker;
-    private final Set<ForeignKey> uncheckedKeys = new LinkedHashSet<>();
-    private final List<Change> batch = new ArrayList<>();
-    private long batchBytes;
+    private final List<ForeignKey> uncheckedKeys;
 
-    public OrphanEvictor(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer) {
+    /** {@code uncheckedKeys} are the foreign keys that stored rows may violate. */
+    public OrphanEvictor(
+            Dialect dialect,
+            BoundSchema schema,
+            PendingChanges pending,
+            ChangeWriter writer,
+            List<ForeignKey> uncheckedKeys) {
         this.dialect = dialect;
         this.schema = schema;
         this.pending = pending;
         this.writer = writer;
-        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+        this.uncheckedKeys = uncheckedKeys;
     }
 
-    /** Evicts the orphans under {@code keys}, and then the rows that this orphans in turn. */
-    public void evictOrphans(List<ForeignKey> keys) throws SQLException {
-        uncheckedKeys.addAll(keys);
-        while (!uncheckedKeys.isEmpty()) {
-            BoundTable table = schema.getTable(uncheckedKeys.stream()
-                    .mapToInt(ForeignKey::childTable)
-                    .min()
-                    .orElseThrow());
-            List<ParentLink> links = new ArrayList<>(table.getParentLinks());
-            links.removeIf(link -> link.reference() == null
+    /** Evicts the orphans, and queues the pending changes that this may have unblocked. */
+    public void evictOrphans() throws SQLException {
+        try (PendingChanges keptRows = new PendingChanges(schema.getSchema())) {
+            boolean evicted = false;
+            while (!evicted) {
+                try (PendingChanges candidates = new PendingChanges(schema.getSchema())) {
+                    findCandidates(candidates, keptRows);
+                    evicted = candidates.listTables().isEmpty() || tryEviction(candidates, keptRows);
+                }
+            }
+            forEachBlocked(keptRows, this::recordOrphans);
+        }
+    }
+
+    /** Adds an insert to {@code candidates} for each orphan and each descendant of a candidate, except {@code keptRows}. */
+    private void findCandidates(PendingChanges candidates, PendingChanges keptRows) throws SQLException {
+        BitSet unscannedTables = new BitSet();
+        uncheckedKeys.forEach(key -> unscannedTables.set(key.childTable()));
+        ReferenceChecker checker = new ReferenceChecker(dialect.getRowStatements(), schema, candidates);
+        while (!unscannedTables.isEmpty()) {
+            BoundTable table = schema.getTable(unscannedTables.nextSetBit(0));
+            unscannedTables.clear(table.getIndex());
+            List<ParentLink> uncheckedLinks = new ArrayList<>(table.getParentLinks());
+            uncheckedLinks.removeIf(link -> link.reference() == null
                     || !uncheckedKeys.contains(link.reference().getForeignKey()));
-            uncheckedKeys.removeIf(key -> key.childTable() == table.getIndex());
-            dialect.deferForeignKeys();
-            dialect.getSession().scanRows(formatScan(table, links), result -> {
-                byte[] image = table.getRowDecoder().mapRow(result);
-                batch.add(new Change(
-                        table.getIndex(), RowWriter.encodeKey(table.getTable(), table.parseImage(image)), image));
-                batchBytes += image.length;
-                if (batchBytes >= MAX_BATCH_BYTES) {
-                    checkBatch(table, links);
+            BitSet childTables = new BitSet();
+            schema.getSchema().foreignKeys().stream()
+                    .filter(key -> key.parentTable() == table.getIndex())
+                    .forEach(key -> childTables.set(key.childTable()));
+            scanReferences(table, batch -> {
+                checker.checkParentsExist(table, uncheckedLinks, batch);
+                checker.checkPendingParents(table, batch);
+                List<Change> found = new ArrayList<>();
+                for (Change row : Change.selectMatching(batch, change -> change.pendingCause != null)) {
+                    if (candidates.findChange(row.table, row.key) == null
+                            && keptRows.findChange(row.table, row.key) == null) {
+                        found.add(row);
+                    }
+                }
+                writer.readStoredImages(table, found, rows -> {
+                    for (Change row : Change.selectMatching(rows, change -> change.storedImage != null)) {
+                        candidates.putChange(copyChange(row, row.storedImage), Phase.BLOCKED);
+                        unscannedTables.or(childTables);
+                    }
+                });
+            });
+        }
+    }
+
+    /** Visits all rows, with their key and referencing columns, and NULL for the others, which may be large. */
+    private void scanReferences(BoundTable table, SqlConsumer<List<Change>> consumer) throws SQLException {
+        Set<Integer> columns = new HashSet<>(table.getTable().keyColumns());
+        table.getParentLinks()
+                .forEach(link -> link.lookup().matches().forEach(match -> columns.add(match.valueIndex())));
+        String outputs = SqlText.joinRange(
+                table.getTable().columns().size(),
+                ", ",
+                column -> columns.contains(column) ? table.getSqlColumn(column) : "NULL");
+        List<Change> batch = new ArrayList<>();
+        long[] batchBytes = new long[1];
+        dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getSqlName(), result -> {
+            byte[] image = table.getRowDecoder().mapRow(result);
+            batch.add(new Change(table.getIndex(), RowWriter.extractKey(table.getTable(), image), image));
+            batchBytes[0] += image.length;
+            if (batchBytes[0] >= MAX_BATCH_BYTES) {
+                consumer.accept(batch);
+                batch.clear();
+                batchBytes[0] = 0;
+            }
+        });
+        consumer.accept(batch);
+    }
+
+    /** Evicts all {@code candidates} and returns true, or evicts none and adds the blocked ones to {@code keptRows}. */
+    private boolean tryEviction(PendingChanges candidates, PendingChanges keptRows) throws SQLException {
+        try (PendingChanges deletes = new PendingChanges(schema.getSchema())) {
+            forEachBlocked(candidates, rows -> {
+                for (Change row : rows) {
+                    deletes.putChange(copyChange(row, null), Phase.QUEUED);
                 }
             });
-            checkBatch(table, links);
+            boolean[] blocked = new boolean[1];
+            SQLException error = writer.tryAction(() -> {
+                new GroupResolver(dialect, schema, deletes, writer, Phase.BLOCKED).resolveGroup(_ -> true);
+                forEachBlocked(deletes, rows -> {
+                    blocked[0] = true;
+                    for (Change row : rows) {
+                        keptRows.putChange(copyChange(row, null), Phase.BLOCKED);
+                    }
+                });
+                if (blocked[0]) {
+                    throw new RejectedWriteException("an orphan or one of its descendants cannot be deleted");
+                }
+            });
+            if (error == null) {
+                forEachBlocked(candidates, this::holdEvictedRows);
+            } else if (!blocked[0]) {
+                throw error;
+            }
+            return error == null;
         }
     }
 
-    /** Selects the key and the referencing columns, and NULL for the others, which may be large. */
-    private static String formatScan(BoundTable table, List<ParentLink> links) {
-        Set<Integer> columns = new HashSet<>(table.getTable().keyColumns());
-        links.forEach(link -> link.lookup().matches().forEach(match -> columns.add(match.valueIndex())));
-        return "SELECT "
-                + SqlText.joinRange(
-                        table.getTable().columns().size(),
-                        ", ",
-                        column -> columns.contains(column) ? table.getSqlColumn(column) : "NULL")
-                + " FROM " + table.getSqlName();
+    private void holdEvictedRows(List<Change> rows) throws SQLException {
+        for (Change row : rows) {
+            Change existing = pending.findChange(row.table, row.key);
+            if (existing == null) {
+                pending.putChange(copyChange(row, row.image), Phase.BLOCKED);
+            } else {
+                pending.putChange(existing, Phase.QUEUED);
+            }
+        }
     }
 
-    private void checkBatch(BoundTable table, List<ParentLink> links) throws SQLException {
-        checker.checkParentsExist(table, links, batch);
-        for (Change orphan : Change.selectMatching(batch, change -> change.pendingCause != null)) {
-            Change delete = new Change(orphan.table, orphan.key, null);
-            writer.readStoredImages(table, List.of(delete), _ -> evictRow(table, delete, orphan.getPendingCause()));
-        }
-        batch.clear();
-        batchBytes = 0;
+    /** An orphan with no pending change is held with the version that it has, so that it is reported too. */
+    private void recordOrphans(List<Change> keptRows) throws SQLException {
+        OrphanTable orphanTable = new OrphanTable(dialect);
+        orphanTable.forEachOrphan(schema, pending, writer, keptRows, orphan -> {
+            orphanTable.addOrphan(orphan);
+            if (pending.findChange(orphan.table, orphan.key) == null) {
+                pending.putChange(orphan, Phase.BLOCKED);
+            }
+        });
     }
 
-    private void evictRow(BoundTable table, Change delete, PendingCause pendingCause) throws SQLException {
-        if (delete.storedImage == null) {
-            return;
+    private static void forEachBlocked(PendingChanges changes, SqlConsumer<List<Change>> consumer) throws SQLException {
+        for (int table : changes.listTables()) {
+            changes.forEachInPhase(table, Phase.BLOCKED, consumer);
         }
-        Change orphan = new Change(delete.table, delete.key, delete.storedImage);
-        orphan.pendingCause = pendingCause;
-        checker.checkChildren(table, List.of(delete), ReferenceChecker.Timing.BEFORE_GROUP_WRITE);
-        writer.writeChanges(table, List.of(delete));
-        if (delete.pendingCause != null) {
-            throw new OfficeDatabaseException("row " + pending.formatLabel(orphan) + " "
-                    + orphan.getPendingCause().reason() + ", and cannot be removed from the office database: "
-                    + delete.pendingCause.reason());
-        }
-        Change existing = pending.findChange(orphan.table, orphan.key);
-        if (existing == null) {
-            pending.putChange(orphan, PendingChanges.Phase.BLOCKED);
-        } else if (existing.isDelete()) {
-            pending.removeChanges(List.of(existing));
-        }
-        schema.getSchema().foreignKeys().stream()
-                .filter(key -> key.parentTable() == orphan.table)
-                .forEach(uncheckedKeys::add);
+    }
+
+    /** Returns a change with the row and the cause of {@code source}, and with no id. */
+    private static Change copyChange(Change source, byte @Nullable [] image) {
+        Change copy = new Change(source.table, source.key, image);
+        copy.pendingCause = source.pendingCause;
+        return copy;
     }
 }

@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sets the cause of changes that would leave a row without its parent. It considers only those that need a write. */
@@ -55,7 +56,7 @@ final class ReferenceChecker {
                     || !pending.mayHaveUpserts(reference.getForeignKey().parentTable())) {
                 continue;
             }
-            for (List<Change> siblings : groupByParent(table, link, changes)) {
+            for (List<Change> siblings : groupByParent(table, link, changes, Change::needsWrite)) {
                 Change parent = pending.findInactiveProvider(
                         requireNonNull(reference.encodeChild(siblings.getFirst().getImage())));
                 if (parent != null) {
@@ -69,10 +70,18 @@ final class ReferenceChecker {
         }
     }
 
-    /** Blocks each insert or update whose parent is not in the office database. */
+    /**
+     * Blocks each insert or update whose parent is not in the office database. A pending change is checked even if it equals the
+     * stored row, which may predate the foreign key.
+     */
     void checkParentsExist(BoundTable table, List<ParentLink> links, List<Change> changes) throws SQLException {
         for (ParentLink link : links) {
-            List<List<Change>> groups = groupByParent(table, link, changes);
+            List<List<Change>> groups = groupByParent(
+                    table,
+                    link,
+                    changes,
+                    change -> change.needsWrite()
+                            || (change.id != 0 && change.pendingCause == null && link.reference() != null));
             RowBatch rows = RowBatch.fromImages(
                     table.getTable().columns(),
                     groups,
@@ -136,11 +145,12 @@ final class ReferenceChecker {
                         || !before.equals(extractValues(link.lookup(), table.parseImage(change.getImage()))));
     }
 
-    private static List<List<Change>> groupByParent(BoundTable table, ParentLink link, List<Change> changes) {
+    private static List<List<Change>> groupByParent(
+            BoundTable table, ParentLink link, List<Change> changes, Predicate<Change> filter) {
         RowReader reader = new RowReader(table.getTable().columns());
         Map<ByteBuffer, List<Change>> groups = new LinkedHashMap<>();
         for (Change change : changes) {
-            ByteBuffer values = change.needsWrite() && !change.isDelete()
+            ByteBuffer values = filter.test(change) && !change.isDelete()
                     ? extractValues(link.lookup(), reader.wrap(change.getImage()))
                     : null;
             if (values != null) {

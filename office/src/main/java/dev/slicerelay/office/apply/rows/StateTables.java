@@ -18,6 +18,7 @@ import dev.slicerelay.protocol.SchemaCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ public final class StateTables {
         if (!dialect.hasStateTable()) {
             session.executeScript("state-tables");
             createLocalValueTable();
+            session.executeScript("migration-tables");
             session.executeUpdate(
                     "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
                     FORMAT_VERSION,
@@ -83,6 +85,7 @@ public final class StateTables {
 
     private void upgradeFromVersion1() throws SQLException {
         createLocalValueTable();
+        session.executeScript("migration-tables");
         session.executeUpdate("UPDATE _slicerelay_state SET format_version = ?", FORMAT_VERSION);
     }
 
@@ -128,11 +131,49 @@ public final class StateTables {
                 .orElse(null);
     }
 
-    /** Stores {@code schema} and deletes the exceptions, whose images follow the previous one. */
-    public void replaceSchema(Schema schema) throws SQLException {
-        exceptionWriteCount += session.executeUpdate("DELETE FROM _slicerelay_exception");
+    /** Returns the stored schema followed by the retired tables. It has no table before the first delivery. */
+    public Schema readLocalSchema() throws SQLException {
+        List<Schema> schemas = session.queryList(
+                "SELECT coalesce(local_definition, definition) FROM _slicerelay_schema",
+                result -> SchemaCodec.decodeSchema(result.getBytes(1)));
+        return schemas.isEmpty() ? new Schema(0, List.of(), List.of()) : schemas.getFirst();
+    }
+
+    /**
+     * Stores both schemas, and deletes the exceptions and orphan entries, whose keys and images follow the previous ones.
+     *
+     * @param keptTables the tables whose entries stay, as a map from the previous index to the new one
+     */
+    public void replaceSchema(Schema schema, Schema localSchema, Map<Integer, Integer> keptTables) throws SQLException {
+        String newIndex = "CASE table_index WHEN -1 THEN -1"
+                + SqlText.joinEach(
+                        List.copyOf(keptTables.entrySet()),
+                        "",
+                        entry -> " WHEN " + entry.getKey() + " THEN " + entry.getValue())
+                + " END";
+        for (String table : List.of("_slicerelay_exception", "_slicerelay_orphan")) {
+            exceptionWriteCount += session.executeUpdate("DELETE FROM " + table + " WHERE " + newIndex + " IS NULL");
+            session.executeUpdate(
+                    "UPDATE " + table + " SET table_index = -1 - " + newIndex + " WHERE table_index <> " + newIndex);
+            // The negative indexes have avoided conflicts with rows that had not moved yet.
+            session.executeUpdate("UPDATE " + table + " SET table_index = -1 - table_index WHERE table_index < 0");
+        }
         session.executeSql("DELETE FROM _slicerelay_schema");
-        session.executeUpdate("INSERT INTO _slicerelay_schema VALUES (?, ?)", 1, SchemaCodec.encodeSchema(schema));
+        session.executeUpdate(
+                "INSERT INTO _slicerelay_schema VALUES (1, ?, ?)",
+                SchemaCodec.encodeSchema(schema),
+                localSchema.equals(schema) ? null : SchemaCodec.encodeSchema(localSchema));
+    }
+
+    public boolean hasExceptions(int table) throws SQLException {
+        return session.hasRows("SELECT 1 FROM _slicerelay_exception WHERE table_index = ?", table);
+    }
+
+    /** Returns the number of rows that stay in retired tables, which follow the tables of {@code schema}. */
+    public long countRetiredRows(Schema schema) throws SQLException {
+        return session.queryLong(
+                "SELECT count(*) FROM _slicerelay_exception WHERE table_index >= ?",
+                schema.tables().size());
     }
 
     /** Returns the number of exception rows that this object has inserted or deleted. */

@@ -59,7 +59,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         session.executeSql("SAVEPOINT probe");
         boolean hasObjects = dialect.runInSavepoint(() -> renameTable(table, probe)) != null
                 || session.hasRows(
-                        "SELECT 1 FROM sqlite_schema WHERE instr(sql, ?) AND instr(name, ?) <> 1",
+                        "SELECT 1 FROM sqlite_schema WHERE type <> 'table' AND instr(sql, ?) AND instr(name, ?) <> 1",
                         probe.toSql(),
                         SqlText.OWN_PREFIX);
         session.executeSql("ROLLBACK TO probe");

@@ -132,6 +132,8 @@ class LocalValueTest extends OfficeTestBase {
                 "ALTER TABLE product ADD note text",
                 "UPDATE product SET note = 'mine'",
                 "DROP TABLE _slicerelay_local_value",
+                "DROP TABLE _slicerelay_orphan",
+                "ALTER TABLE _slicerelay_schema DROP COLUMN local_definition",
                 "UPDATE _slicerelay_state SET format_version = 1");
         office.restartOffice();
         office.deliverChanges("-product|1");

@@ -126,16 +126,13 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
-    void reloadsTableWithNewKeyColumnOnlyIfNoLocalDataIsLost() throws SQLException {
+    void reloadsTableWithNewKeyColumnAndRestoresLocalValues() throws SQLException {
         addLocalColumn();
         selectSchema("item: id integer unique; code text unique; name text; serial bigint key", PART);
         String[] rows = {"item|1|a|Apple|10", "item|2|b|Bean|20", "part|1|1"};
-        assertThatThrownBy(() -> office.reconcileRows(rows))
-                .hasMessageContainingAll("table item", "local column shelf");
-
-        office.executeSql("UPDATE item SET shelf = NULL");
 
         assertThat(office.reconcileRows(rows)).isEqualTo(2);
+        assertThat(office.queryRows("SELECT serial, shelf FROM item")).containsExactlyInAnyOrder("10|s1", "20|s2");
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(3);
     }
 
@@ -242,7 +239,7 @@ class MigrationTest extends OfficeTestBase {
         office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 'top' WHERE id = 1");
         selectSchema("part#2: id integer; item_id integer");
         office.reconcileRows("part|1|1");
-        assertThat(office.queryRows("SELECT id FROM item")).containsExactly("1");
+        assertThat(office.queryRows("SELECT id FROM item")).isEmpty();
 
         selectSchema(ITEM, PART);
         office.reconcileRows(ROWS);

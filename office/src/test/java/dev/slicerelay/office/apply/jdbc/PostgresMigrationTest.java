@@ -60,6 +60,21 @@ class PostgresMigrationTest {
         assertThat(office.queryRows("TABLE item")).containsExactly("1|5|7");
     }
 
+    @ParameterizedTest
+    @CsvSource({"SELECT", "SELECT (name)"})
+    void keepsGrantsOfTableThatLeavesAndReturns(String privilege) throws SQLException {
+        office.executeSql("GRANT " + privilege + " ON item TO PUBLIC");
+        office.setSchema(TestSchemas.parseSchema("tag#3: id integer"));
+        office.reconcileRows();
+        assertThat(office.queryRows("TABLE item")).isEmpty();
+
+        office.setSchema(TestSchemas.parseSchema(ITEM, PART));
+        office.reconcileRows("item|1|Apple");
+
+        assertThat(office.queryRows("SELECT has_column_privilege('public', 'item', 'name', 'SELECT')"))
+                .containsExactly("t");
+    }
+
     @Test
     void doesNotWaitForReaderOfUnchangedTable() throws SQLException {
         office.executeSql("BEGIN", "TABLE item");

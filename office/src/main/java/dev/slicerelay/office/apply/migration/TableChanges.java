@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -17,14 +18,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The updates that give their initial values to added columns that the office already had as local ones. The type and the
- * constraints of such a column may refuse the value, so the updates are applied like those of a delivery. They go through a
- * temporary file, because the rollback after a refusal would end SQLite's scan.
+ * Generates a change for each row of a table, so that a migration can write them as a delivery does, with refusals. The chunks
+ * go through a temporary file, because the rollback after a refusal would end SQLite's scan.
  */
-final class InitialValueUpdates {
+final class TableChanges {
     private static final int MAX_CHUNK_BYTES = 128 * 1024;
 
     private final BoundTable table;
+    private final Operation operation;
     private final SpillBuffer storage;
     private final List<StoredChunk> chunks = new ArrayList<>();
     private final List<byte[]> images = new ArrayList<>();
@@ -32,39 +33,44 @@ final class InitialValueUpdates {
 
     private record StoredChunk(int rowCount, SpillBuffer.Handle payload) {}
 
-    private InitialValueUpdates(BoundTable table, SpillBuffer storage) {
+    private TableChanges(BoundTable table, Operation operation, SpillBuffer storage) {
+        this.operation = operation;
         this.table = table;
         this.storage = storage;
     }
 
-    /** Passes an update of each row to {@code consumer}. {@code expressions} has the new values by column index. */
-    static void scanUpdates(
+    /**
+     * Passes an update or a delete of each row to {@code consumer}.
+     *
+     * @param expressions the new values of an update, by column index
+     */
+    static void scanChanges(
             Dialect dialect,
             BoundTable table,
+            Operation operation,
             Map<Integer, String> expressions,
             SqlSession.SqlConsumer<Message.Chunk> consumer)
             throws SQLException {
-        List<Column> columns = table.getTable().columns();
+        List<Column> definitions = table.getTable().columns();
+        List<Integer> columns =
+                operation == Operation.DELETE ? table.getTable().keyColumns() : BoundTable.listIndexes(definitions);
         ValueCodec codec = dialect.getRowStatements().getCodec();
-        String outputs = SqlText.joinRange(
-                columns.size(),
+        RowDecoder decoder = codec.createDecoder(table.getSchema(), table.getIndex(), columns);
+        String outputs = SqlText.joinEach(
+                columns,
                 ", ",
                 column -> codec.formatOutput(
-                        columns.get(column), expressions.getOrDefault(column, table.getSqlColumn(column))));
+                        definitions.get(column), expressions.getOrDefault(column, table.getSqlColumn(column))));
         try (SpillBuffer storage = new SpillBuffer(Path.of(System.getProperty("java.io.tmpdir")), MAX_CHUNK_BYTES)) {
-            InitialValueUpdates updates = new InitialValueUpdates(table, storage);
+            TableChanges changes = new TableChanges(table, operation, storage);
             dialect.getSession()
                     .scanRows(
                             "SELECT " + outputs + " FROM " + table.getSqlName(),
-                            result -> updates.addImage(table.getRowDecoder().mapRow(result)));
-            updates.finishChunk();
-            for (StoredChunk chunk : updates.chunks) {
+                            result -> changes.addImage(decoder.mapRow(result)));
+            changes.finishChunk();
+            for (StoredChunk chunk : changes.chunks) {
                 consumer.accept(new Message.Chunk(
-                        table.getIndex(),
-                        Operation.UPDATE,
-                        null,
-                        chunk.rowCount(),
-                        storage.readBytes(chunk.payload())));
+                        table.getIndex(), operation, null, chunk.rowCount(), storage.readBytes(chunk.payload())));
             }
         }
     }
@@ -78,8 +84,7 @@ final class InitialValueUpdates {
     }
 
     private void finishChunk() {
-        Message.Chunk chunk =
-                ChunkCodec.encodeChunk(table.getSchema(), table.getIndex(), Operation.UPDATE, null, images);
+        Message.Chunk chunk = ChunkCodec.encodeChunk(table.getSchema(), table.getIndex(), operation, null, images);
         chunks.add(new StoredChunk(chunk.rowCount(), storage.writeBytes(chunk.payload())));
         images.clear();
         imageBytes = 0;
