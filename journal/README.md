@@ -26,6 +26,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A ledger with no state per office](ledger.md)
 - [One scan for a comparison](reconciliation.md)
 - [Publishing relay and office state](published-state.md)
+- [An office's lag and state](office-lag.md)
 
 ## Delivery
 
