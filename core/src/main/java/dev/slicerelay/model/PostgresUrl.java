@@ -9,10 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The address and credentials of a PostgreSQL database, from a libpq URI or a JDBC URL.
  *
- * <p>PGHOST, PGPORT, PGDATABASE, PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT supply what the URL omits. Without a
- * password, the driver reads PGPASSFILE or {@code ~/.pgpass}.
+ * <p>The variables in {@link LibpqParameter} supply what the URL omits. A protection that libpq would apply is applied or
+ * refused, never ignored. Without a password, the driver reads PGPASSFILE or {@code ~/.pgpass}.
  */
 public final class PostgresUrl {
     private static final Pattern SCHEME = Pattern.compile("(?<jdbc>jdbc:)?postgres(?:ql)?:");
@@ -30,36 +29,15 @@ public final class PostgresUrl {
             + "(?<dbname>[^?@]*)(?:\\?(?<query>.*))?");
     private static final Pattern HOST = Pattern.compile("(?<name>\\[[\\w:.%]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?");
 
-    /** The driver's name for each libpq parameter. */
-    private static final Map<String, String> DRIVER_PARAMETERS = Map.of(
-            "application_name", "ApplicationName",
-            "channel_binding", "channelBinding",
-            "connect_timeout", "connectTimeout",
-            "gssencmode", "gssEncMode",
-            "sslnegotiation", "sslNegotiation",
-            "target_session_attrs", "targetServerType");
-
-    private static final Set<String> COMMON_PARAMETERS = Set.of(
-            "host",
-            "port",
-            "dbname",
-            "user",
-            "password",
-            "options",
-            "sslmode",
-            "sslcert",
-            "sslkey",
-            "sslrootcert",
-            "sslpassword");
-
-    private static final Map<String, String> ENVIRONMENT_PARAMETERS = Map.of(
-            "PGHOST", "host",
-            "PGPORT", "port",
-            "PGDATABASE", "dbname",
-            "PGUSER", "user",
-            "PGPASSWORD", "password",
-            "PGSSLMODE", "sslmode",
-            "PGSSLROOTCERT", "sslrootcert");
+    /** The libpq parameters whose protection the driver cannot give, each with the value that requests none. */
+    private static final Map<String, String> UNENFORCEABLE_DEFAULTS = Map.of(
+            "hostaddr", "",
+            "min_protocol_version", "3.0",
+            "requirepeer", "",
+            "requiressl", "0",
+            "service", "",
+            "sslcertmode", "allow",
+            "sslsni", "1");
 
     private final String location;
     private final Map<String, String> parameters;
@@ -79,7 +57,8 @@ public final class PostgresUrl {
         return parse(url, System.getenv());
     }
 
-    static PostgresUrl parse(String url, Map<String, String> environment) {
+    /** As {@link #parse(String)}, with {@code environment} instead of the variables of this process. */
+    public static PostgresUrl parse(String url, Map<String, String> environment) {
         Matcher matcher = URL.matcher(url);
         if (!matcher.matches()) {
             throw createSyntaxError();
@@ -87,19 +66,14 @@ public final class PostgresUrl {
         boolean jdbc = matcher.group("jdbc") != null;
         Map<String, String> parameters =
                 new HashMap<>(Map.of("host", "localhost", "port", "5432", "user", System.getProperty("user.name")));
-        ENVIRONMENT_PARAMETERS.forEach((variable, name) -> putNonEmpty(parameters, name, environment.get(variable)));
+        putEnvironment(parameters, environment);
         for (String name : List.of("user", "password", "dbname")) {
             putNonEmpty(parameters, name, decodeComponent(matcher.group(name), jdbc));
         }
         putNonEmpty(parameters, "host", decodeComponent(matcher.group("hosts"), jdbc));
-        for (String pair :
-                Objects.requireNonNullElse(matcher.group("query"), "").split("&", -1)) {
-            String[] parts = pair.split("=", 2);
-            String value = parts.length == 2 ? decodeComponent(parts[1], jdbc) : "";
-            if (!pair.isEmpty()) {
-                parameters.put(jdbc ? parts[0] : translateParameter(parts[0]), value);
-            }
-        }
+        parameters.putAll(parseQuery(Objects.requireNonNullElse(matcher.group("query"), ""), jdbc));
+        refuseUnenforceable(parameters);
+        TlsParameters.translateParameters(parameters, environment);
         parameters.computeIfPresent("targetServerType", (_, value) -> translateServerType(value));
         String hosts =
                 formatHosts(requireNonNull(parameters.remove("host")), requireNonNull(parameters.remove("port")));
@@ -144,14 +118,54 @@ public final class PostgresUrl {
         return result.toString();
     }
 
-    private static String translateParameter(String name) {
-        if (!COMMON_PARAMETERS.contains(name) && !DRIVER_PARAMETERS.containsKey(name)) {
-            Set<String> names = new TreeSet<>(COMMON_PARAMETERS);
-            names.addAll(DRIVER_PARAMETERS.keySet());
+    private static void putEnvironment(Map<String, String> parameters, Map<String, String> environment) {
+        if (environment.getOrDefault("PGREQUIRESSL", "").startsWith("1")) {
+            parameters.put("sslmode", "require");
+        }
+        for (LibpqParameter parameter : LibpqParameter.ALL) {
+            putNonEmpty(parameters, parameter.driverName(), environment.get(parameter.variable()));
+        }
+    }
+
+    private static Map<String, String> parseQuery(String query, boolean jdbc) {
+        Map<String, String> parameters = new HashMap<>();
+        for (String pair : query.split("&", -1)) {
+            String[] parts = pair.split("=", 2);
+            String value = parts.length == 2 ? decodeComponent(parts[1], jdbc) : "";
+            if (!pair.isEmpty()) {
+                parameters.put(translateParameter(decodeComponent(parts[0], jdbc), jdbc), value);
+            }
+        }
+        // The driver would let an sslmode from the environment override ssl=true.
+        if (parameters.getOrDefault("ssl", "false").matches("(?i)(true)?")) {
+            parameters.putIfAbsent("sslmode", "verify-full");
+        }
+        return parameters;
+    }
+
+    private static String translateParameter(String name, boolean jdbc) {
+        Optional<LibpqParameter> parameter = LibpqParameter.findParameter(name);
+        if (parameter.isEmpty() && !jdbc) {
+            List<String> names = LibpqParameter.ALL.stream()
+                    .map(LibpqParameter::name)
+                    .filter(known -> !UNENFORCEABLE_DEFAULTS.containsKey(known))
+                    .toList();
             throw new ConfigurationException("the PostgreSQL URI has an unsupported parameter; use one of " + names
                     + ", or a JDBC URL for other driver settings");
         }
-        return DRIVER_PARAMETERS.getOrDefault(name, name);
+        return parameter.map(LibpqParameter::driverName).orElse(name);
+    }
+
+    private static void refuseUnenforceable(Map<String, String> parameters) {
+        for (LibpqParameter parameter : LibpqParameter.ALL) {
+            String defaultValue = UNENFORCEABLE_DEFAULTS.get(parameter.name());
+            String value = defaultValue == null ? null : parameters.remove(parameter.name());
+            if (value != null && !value.equals(defaultValue)) {
+                throw new ConfigurationException("the PostgreSQL parameter " + parameter.name()
+                        + " is not supported, and ignoring it could weaken the connection; remove it from the URL"
+                        + (parameter.variable().isEmpty() ? "" : " and unset " + parameter.variable()));
+            }
+        }
     }
 
     private static String translateServerType(String value) {

@@ -1,0 +1,162 @@
+package dev.slicerelay.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.Installer;
+import dev.slicerelay.protocol.Token;
+import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Relays that have seen different changes, and a source that has lost them. Every read is a restart of a relay. */
+class CredentialMirrorTest {
+    private static final List<String> TABLES = List.of("credential", "tls_identity", "security", "revocation");
+
+    private final Database database = PostgresServer.getShared().createDatabase();
+
+    @AutoClose
+    private final Source source = Source.open(database.getTarget());
+
+    private final SecurityStore security = new SecurityStore(source);
+    private final TokenStore tokens = new TokenStore(source);
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void installSchema() throws SQLException {
+        database.execute("CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1), (2)");
+        new Installer(source)
+                .install(
+                        RulesFile.parse("{offices: branch, rules: [{table: branch, all_offices: true}]}"),
+                        List.of(SecurityStore.getInstallScript()));
+        security.initialize();
+    }
+
+    @Test
+    void revocationWinsOverRestoreByRelayThatMissedIt() throws Exception {
+        createBackup();
+        String revokedHash = createToken("1");
+        String keptHash = createToken("2");
+        runRelay("stale");
+        tokens.revokeOfficeTokens("1");
+        runRelay("current");
+        restoreBackup();
+        security.restoreCredentials();
+
+        assertThat(runRelay("stale").bySecretHash()).containsOnlyKeys(revokedHash, keptHash);
+        for (String relay : List.of("current", "stale", "new")) {
+            assertThat(runRelay(relay).bySecretHash()).as(relay).containsOnlyKeys(keptHash);
+        }
+    }
+
+    @Test
+    void lostTokenStaysValidAndIsWrittenOnlyAfterNewRequest() throws Exception {
+        security.restoreCredentials();
+        createBackup();
+        String lostHash = createToken("1");
+        runRelay("informed");
+        restoreBackup();
+        String laterHash = createToken("2");
+
+        assertThat(runRelay("informed").bySecretHash()).containsOnlyKeys(lostHash, laterHash);
+        assertThat(runRelay("new").restorePending()).isTrue();
+        assertThat(tokens.listTokens()).hasSize(1);
+
+        database.execute(CredentialTables.getSql("request-restore.sql"));
+        runRelay("informed");
+        assertThat(runRelay("new").bySecretHash()).containsOnlyKeys(lostHash, laterHash);
+        assertThat(runRelay("new").restorePending()).isFalse();
+    }
+
+    @Test
+    void certificateFromAfterRestoreStaysCurrent() throws Exception {
+        String first = security.readSettings().getFingerprint();
+        createBackup();
+        String second = security.rotateCertificate();
+        runRelay("stale");
+        String third = security.rotateCertificate();
+        runRelay("current");
+        restoreBackup();
+        String fourth = security.rotateCertificate();
+
+        security.restoreCredentials();
+        runRelay("stale");
+        runRelay("current");
+
+        assertThat(security.readSettings().identities())
+                .map(TlsIdentity::computeFingerprint)
+                .containsExactly(first, second, third, fourth);
+    }
+
+    @Test
+    void unfinishedRotationKeepsBothSecrets() throws Exception {
+        String oldHash = createToken("1");
+        createBackup();
+        tokens.rotateAllTokens();
+        database.execute("UPDATE slicerelay.credential SET next_secret_hash = 'next'");
+        runRelay("informed");
+        restoreBackup();
+
+        security.restoreCredentials();
+        runRelay("informed");
+
+        assertThat(runRelay("new").bySecretHash()).containsOnlyKeys(oldHash, "next");
+    }
+
+    @Test
+    void damagedFileIsReplacedByCredentialsOfSource() throws SQLException, IOException {
+        String hash = createToken("1");
+        createBackup();
+        createToken("2");
+        long installationId = runRelay("damaged").credentials().settings().installationId();
+        restoreBackup();
+        Path file = directory.resolve("damaged", HexFormat.of().toHexDigits(installationId));
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+
+        assertThat(runRelay("damaged").bySecretHash()).containsOnlyKeys(hash);
+    }
+
+    /** Returns the relay's view after it has written what it must, which takes one attempt. */
+    private CredentialMirror.View runRelay(String name) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            CredentialFiles files = new CredentialFiles(FileTrees.createDirectory(directory.resolve(name)));
+            CredentialMirror mirror = new CredentialMirror(files, connection);
+            mirror.writeChanges(connection);
+            mirror.readChanges(connection);
+            assertThat(mirror.writeChanges(connection)).isFalse();
+            return mirror.getView();
+        }
+    }
+
+    /** Returns the hash of the new token's secret. */
+    private String createToken(String officeId) throws SQLException {
+        Token token = tokens.createToken(Installation.readDefinition(source).getOfficesTable(), officeId);
+        return Token.computeDigest(token.getSecretBytes());
+    }
+
+    private void createBackup() {
+        TABLES.forEach(table -> database.execute("CREATE TABLE backup_" + table + " AS TABLE slicerelay." + table));
+    }
+
+    private void restoreBackup() {
+        TABLES.forEach(table -> database.execute("SET session_replication_role = replica; DELETE FROM slicerelay."
+                + table + "; INSERT INTO slicerelay." + table + " OVERRIDING SYSTEM VALUE TABLE backup_" + table));
+    }
+}
