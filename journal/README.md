@@ -13,6 +13,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The cost of a transaction that stays open](open-transaction.md)
 - [Locking a table for a trigger change](trigger-lock.md)
 - [Hiding secrets from pg_read_all_data](source-secrets.md)
+- [Credentials through restores and closures](credential-history.md)
 - [Sharing the source with its other users](source-coexistence.md)
 - [Compiling rules so that they equal PostgreSQL](rules-compiler.md)
 - [Definition changes without a rebuild](definition-changes.md)
