@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replicated column.
  *
- * @param id the source's attribute number, which a rename preserves
+ * @param id identifies the column through renames, and when a copy replaces it or its table
  * @param scale the declared scale of a {@link ValueKind#DECIMAL} column, otherwise 0
  * @param sqlType a built-in PostgreSQL type that holds every value exactly: the base type of a domain, and text for
  *     enums, composites and extension types
@@ -23,6 +23,10 @@ public record Column(
     /** Creates a column whose initial value is NULL. */
     public Column(int id, String name, ValueKind kind, int scale, String sqlType, boolean notNull) {
         this(id, name, kind, scale, sqlType, notNull, null);
+    }
+
+    public Column withId(int newId) {
+        return new Column(newId, name, kind, scale, sqlType, notNull, initialValue);
     }
 
     public Column withInitialValue(@Nullable String value) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A replicated table. Column lists hold indexes into {@code columns}.
  *
- * @param id the source's object id, which a rename preserves
+ * @param id identifies the table through renames, and when another table takes its name
  * @param keyColumns the primary key, or the NOT NULL unique key that replaces it
  * @param uniqueKeys the other unique keys
  * @param indexes the plain, non-unique indexes

@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.JournalRotation;
 import dev.slicerelay.capture.Publications;
+import dev.slicerelay.capture.TablesAwaitingInit;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.security.CredentialWarnings;
 import dev.slicerelay.source.SynchronousStandbys;
@@ -14,6 +15,7 @@ import java.util.List;
 final class SourceWarnings {
     private static final List<WarningReader> READERS = List.of(
             CredentialWarnings::readWarnings,
+            TablesAwaitingInit::readWarnings,
             SynchronousStandbys::readWarnings,
             Publications::readWarnings,
             JournalRotation::readWarnings);

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.TableIdentity;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -44,7 +45,7 @@ final class CatalogRecorder {
             return true;
         }
         Compilation compilation = rules.compileRules(snapshot);
-        long[] tableIds = Triggers.getTableIds(compilation.definition());
+        long[] tableIds = compilation.getRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds);
         if (!uncapturedTables.isEmpty()) {
             snapshot.rollback();
@@ -53,15 +54,22 @@ final class CatalogRecorder {
         }
         Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
         List<TableFingerprint> tables = new ArrayList<>();
-        for (long tableId : tableIds) {
+        for (TableIdentity identity : compilation.identities()) {
             tables.add(TableFingerprint.readFingerprint(
                     snapshot,
-                    tableId,
-                    previous.flatMap(state -> state.findTable(tableId)).orElse(null)));
+                    identity,
+                    previous.flatMap(state -> state.findTable(identity.relationId()))
+                            .orElse(null)));
         }
         List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
-        CatalogState state = new CatalogState(compilation.definition().id(), tables);
-        Sql.executeUpdate(snapshot, APPEND_STATE, tableIds, state.formatJson(), compilation.bindings());
+        CatalogState state = new CatalogState(compilation.definition().id(), tables, compilation.tablesAwaitingInit());
+        Sql.executeUpdate(
+                snapshot,
+                APPEND_STATE,
+                tableIds,
+                compilation.vacantNames().toArray(String[]::new),
+                state.formatJson(),
+                compilation.bindings());
         triggers.dropTriggersUnlessLocked(unreachedTables);
         triggers.normalizeTriggers();
         return true;

@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.model.MalformedDataException;
@@ -15,8 +17,13 @@ import java.util.stream.IntStream;
  *
  * @param tables in the order of the definition's schema
  */
-record CatalogState(long definitionId, List<TableFingerprint> tables) {
+record CatalogState(long definitionId, List<TableFingerprint> tables, List<String> tablesAwaitingInit) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    CatalogState {
+        // Absent from the states of source schema 3.
+        tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
+    }
 
     /** Reads the state with the id {@code firstHorizon}, unless it has been pruned. */
     static Optional<CatalogState> findState(Connection connection, long firstHorizon) throws SQLException {
@@ -56,7 +63,7 @@ record CatalogState(long definitionId, List<TableFingerprint> tables) {
                 && IntStream.range(0, tables.size()).allMatch(index -> {
                     TableFingerprint table = tables.get(index);
                     TableFingerprint earlierTable = earlier.tables.get(index);
-                    return table.preservesRows(earlierTable)
+                    return table.continuesLeaves(earlierTable)
                             && table.leaves().size() == earlierTable.leaves().size();
                 });
     }

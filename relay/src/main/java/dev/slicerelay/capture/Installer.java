@@ -39,7 +39,7 @@ public final class Installer {
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
             // unavailable.
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
-            long[] tableIds = Triggers.getTableIds(compilation.definition());
+            long[] tableIds = compilation.getRelationIds();
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
             Sql.executeUpdate(

@@ -72,9 +72,13 @@ final class RecordDecoder {
                 (long _) -> new RecordParser(
                         schema,
                         table,
-                        requireNonNull(state.tables().get(table).leaves().get(relation))));
+                        requireNonNull(state.tables().get(table).leaves().get(relation)),
+                        state.tables().get(table).labels()));
         try {
-            return new ChangeRecord(table, decodeImage(tuple.oldRow(), parser), decodeImage(tuple.newRow(), parser));
+            return new ChangeRecord(
+                    table,
+                    decodeImage(tuple.oldRow(), tuple.xid(), parser),
+                    decodeImage(tuple.newRow(), tuple.xid(), parser));
         } catch (MalformedDataException e) {
             // A column's type can change and change back between two horizons.
             LOG.debug(
@@ -85,7 +89,9 @@ final class RecordDecoder {
         }
     }
 
-    private byte @Nullable [] decodeImage(@Nullable ByteBuffer text, RecordParser parser) {
-        return text == null ? null : parser.parseRecord(text.array(), text.arrayOffset(), text.remaining(), scratch);
+    private byte @Nullable [] decodeImage(@Nullable ByteBuffer text, long xid, RecordParser parser) {
+        return text == null
+                ? null
+                : parser.parseRecord(text.array(), text.arrayOffset(), text.remaining(), xid, scratch);
     }
 }

@@ -2,7 +2,6 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -69,9 +68,9 @@ public record SourceStatus(
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);
-            Definition definition =
-                    Installation.readRules(snapshot).compileRules(snapshot).definition();
-            List<String> tables = Triggers.findUncapturedTables(snapshot, Triggers.getTableIds(definition));
+            long[] relationIds =
+                    Installation.readRules(snapshot).compileRules(snapshot).getRelationIds();
+            List<String> tables = Triggers.findUncapturedTables(snapshot, relationIds);
             return tables.isEmpty()
                     ? null
                     : "the capture trigger of " + String.join(", ", tables)

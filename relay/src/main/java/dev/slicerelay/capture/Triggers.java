@@ -1,7 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.Table;
-import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,10 +27,6 @@ final class Triggers {
     Triggers(Connection connection, RetryLimit limit) {
         this.connection = connection;
         this.limit = limit.timeout().compareTo(MIN_CHANGE_TIMEOUT) < 0 ? limit.withTimeout(MIN_CHANGE_TIMEOUT) : limit;
-    }
-
-    static long[] getTableIds(Definition definition) {
-        return definition.schema().tables().stream().mapToLong(Table::id).toArray();
     }
 
     /** Returns the SQL names of those {@code tableIds} whose trigger is missing, disabled or incompatible with a column type. */

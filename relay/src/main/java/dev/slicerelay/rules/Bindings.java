@@ -5,24 +5,49 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.rules.SourceTable.Reference;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog objects that the names of a rules file denoted in one compilation. Stored in the source as JSON.
+ * What one compilation resolved and chose, and the next one continues from. Stored in the source as JSON. Table and
+ * column ids are those of {@link Identities}.
  *
+ * @param identities of the approved tables and of those that the rules file names
+ * @param approvedTableIds the tables that the last init reached; offices receive no other
+ * @param keys the key columns of each captured table
+ * @param references the followed foreign keys
  * @param tables by the table's name in the rules file
+ * @param labels the enum labels that each predicate names, by the index of its rule
  */
-record Bindings(int version, long catalogId, Map<String, BoundTable> tables) {
-    private static final int VERSION = 1;
+record Bindings(
+        int version,
+        long catalogId,
+        List<TableIdentity> identities,
+        Set<Long> approvedTableIds,
+        Map<Long, List<Integer>> keys,
+        List<Reference> references,
+        Map<String, BoundTable> tables,
+        Map<Integer, List<BoundLabel>> labels) {
+    private static final int VERSION = 2;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     static Bindings createEmpty(long catalogId) {
-        return new Bindings(VERSION, catalogId, new TreeMap<>());
+        return new Bindings(
+                VERSION,
+                catalogId,
+                new ArrayList<>(),
+                new TreeSet<>(),
+                new TreeMap<>(),
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new TreeMap<>());
     }
 
     static Bindings parseJson(@Nullable String json) {
@@ -31,25 +56,44 @@ record Bindings(int version, long catalogId, Map<String, BoundTable> tables) {
         }
         try {
             JsonNode tree = MAPPER.readTree(json);
-            if (tree.path("version").asInt() != VERSION) {
-                throw new ConfigurationException(
-                        "the installed rule bindings have format version " + tree.path("version")
-                                + ", but this program reads version " + VERSION + "; upgrade slicerelay");
-            }
-            return MAPPER.treeToValue(tree, Bindings.class);
+            return switch (tree.path("version").asInt()) {
+                case 1 -> migrateVersion1(tree);
+                case VERSION -> MAPPER.treeToValue(tree, Bindings.class);
+                default ->
+                    throw new ConfigurationException(
+                            "the installed rule bindings have format version " + tree.path("version")
+                                    + ", but this program reads version " + VERSION + "; upgrade slicerelay");
+            };
         } catch (JsonProcessingException e) {
             throw new MalformedDataException("the installed rule bindings are malformed", e);
         }
     }
 
-    /** Returns these bindings in the ids of {@code catalog}. After a dump and restore, only names identify objects. */
-    Bindings translateIds(Catalog catalog) {
-        if (catalogId == catalog.id()) {
-            return this;
-        }
-        Bindings translated = createEmpty(catalog.id());
-        tables.forEach((name, binding) -> translated.tables.put(name, binding.translateIds(catalog)));
-        return translated;
+    /** Keeps the exclusions, against which init checks its file. Ids in version 1 are those of the catalog. */
+    private static Bindings migrateVersion1(JsonNode tree) {
+        Bindings bindings = createEmpty(tree.path("catalogId").asLong());
+        tree.path("tables").forEachEntry((key, table) -> {
+            long relationId = table.path("id").asLong();
+            BoundTable bound = bindings.tables.computeIfAbsent(
+                    key.replaceFirst(" \\(replacement\\)$", ""), _ -> BoundTable.createEmpty(relationId));
+            table.path("excludedColumns").forEachEntry((name, numbers) -> {
+                BoundExclusion exclusion = bound.exclusions.computeIfAbsent(name, _ -> BoundExclusion.createEmpty());
+                numbers.forEach(number -> exclusion.attributes.add(new Attribute(relationId, number.asInt())));
+            });
+        });
+        return bindings;
+    }
+
+    /** Returns the columns of a table that the rules file uses, or that hold a followed foreign key. */
+    Set<Integer> listUsedColumns(long tableId) {
+        Set<Integer> columnIds = new HashSet<>();
+        tables.values().stream()
+                .filter(table -> table.id == tableId)
+                .forEach(table -> columnIds.addAll(table.columns.values()));
+        references.stream()
+                .filter(key -> key.childId() == tableId)
+                .forEach(key -> columnIds.addAll(key.childColumnIds()));
+        return columnIds;
     }
 
     String formatJson() {
@@ -57,48 +101,32 @@ record Bindings(int version, long catalogId, Map<String, BoundTable> tables) {
     }
 
     /**
-     * The bindings under one table name. Map keys are names in the rules file, and integers are attribute numbers.
+     * The bindings under one table name. Map keys are names in the rules file.
      *
-     * @param id the table's object id, or 0 if a restored catalog has no table with the same name and columns
-     * @param columnIds all columns of the table, whose names at the time are {@code columnNames}
-     * @param excludedColumns every column that has had the name since the rules were installed
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
      */
     record BoundTable(
             long id,
-            String qualifiedName,
-            List<Integer> columnIds,
-            List<String> columnNames,
             Map<String, Integer> columns,
-            Map<String, List<Integer>> excludedColumns,
+            Map<String, BoundExclusion> exclusions,
             Map<String, List<Integer>> foreignKeys) {
-        static BoundTable createEmpty(SourceTable table) {
-            return new BoundTable(
-                    table.id(),
-                    table.getQualifiedName(),
-                    table.columns().stream().map(SourceColumn::id).toList(),
-                    table.getColumnNames(),
-                    new TreeMap<>(),
-                    new TreeMap<>(),
-                    new TreeMap<>());
-        }
-
-        private BoundTable translateIds(Catalog catalog) {
-            Optional<SourceTable> restored = catalog.tables().values().stream()
-                    .filter(table -> table.getQualifiedName().equals(qualifiedName)
-                            && table.getColumnNames().equals(columnNames))
-                    .findFirst();
-            if (restored.isEmpty()) {
-                return new BoundTable(0, qualifiedName, columnIds, columnNames, columns, excludedColumns, foreignKeys);
-            }
-            BoundTable result = createEmpty(restored.get());
-            UnaryOperator<Integer> translateId = columnId -> result.columnIds.get(columnIds.indexOf(columnId));
-            columns.forEach((name, columnId) -> result.columns.put(name, translateId.apply(columnId)));
-            excludedColumns.forEach((name, ids) -> result.excludedColumns.put(
-                    name, ids.stream().map(translateId).toList()));
-            foreignKeys.forEach((name, ids) ->
-                    result.foreignKeys.put(name, ids.stream().map(translateId).toList()));
-            return result;
+        static BoundTable createEmpty(long id) {
+            return new BoundTable(id, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         }
     }
+
+    /**
+     * What one name under exclude_columns covers.
+     *
+     * @param names every name that one of {@code attributes} has had since init
+     * @param attributes may belong to a table that has been replaced
+     */
+    record BoundExclusion(Set<String> names, List<Attribute> attributes) {
+        static BoundExclusion createEmpty() {
+            return new BoundExclusion(new TreeSet<>(), new ArrayList<>());
+        }
+    }
+
+    /** A row of pg_attribute. */
+    record Attribute(long relationId, int number) {}
 }

@@ -3,17 +3,18 @@ package dev.slicerelay.rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.RowMapper;
+import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.SourceColumn.Collation;
+import dev.slicerelay.rules.SourceTable.Derivation;
 import dev.slicerelay.rules.SourceTable.Index;
 import dev.slicerelay.rules.SourceTable.Reference;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,11 +49,7 @@ final class CatalogReader {
     }
 
     static Catalog readCatalog(Connection connection) throws SQLException {
-        long catalogId = Sql.queryOneRow(
-                connection,
-                "SELECT system_identifier, oid FROM pg_control_system(), pg_database WHERE datname = current_database()",
-                row -> Hashing.addLong(row.getLong(1), row.getLong(2)));
-        return new Catalog(catalogId, new CatalogReader(connection).readTables());
+        return new Catalog(CatalogIds.readCatalogId(connection), new CatalogReader(connection).readTables());
     }
 
     private Map<Long, SourceTable> readTables() throws SQLException {
@@ -65,6 +62,7 @@ final class CatalogReader {
                         row.getBoolean("indisprimary"),
                         row.getBoolean("indisunique")));
         Map<Long, List<Reference>> references = readReferences();
+        Map<Long, List<Derivation>> derivations = readDerivations();
         Map<Long, String> refusals = findRefusals();
         Map<Long, SourceTable> tables = new LinkedHashMap<>();
         relations.forEach((id, relation) -> tables.put(
@@ -76,11 +74,24 @@ final class CatalogReader {
                         refusals.get(id),
                         relation.isView || id != relation.rootId,
                         relation.inherited,
-                        relation.parentIds,
+                        relation.parentIds.stream()
+                                .filter(relations::containsKey)
+                                .toList(),
                         columns.getOrDefault(id, List.of()),
                         indexes.getOrDefault(id, List.of()),
-                        references.getOrDefault(id, List.of()))));
+                        references.getOrDefault(id, List.of()),
+                        derivations.getOrDefault(id, List.of()))));
         return tables;
+    }
+
+    private Map<Long, List<Derivation>> readDerivations() throws SQLException {
+        Map<Long, List<Derivation>> byRelation = queryGroups(
+                "read-generated-columns.sql",
+                row -> new Derivation(row.getString("generated_name"), row.getString("input_name")));
+        Map<Long, List<Derivation>> byRoot = new HashMap<>();
+        relations.forEach((id, relation) -> byRoot.computeIfAbsent(relation.rootId, _ -> new ArrayList<>())
+                .addAll(byRelation.getOrDefault(id, List.of())));
+        return byRoot;
     }
 
     private Map<Long, String> findRefusals() {
@@ -164,17 +175,14 @@ final class CatalogReader {
                 column.withInitialValue(InitialValues.readInitialValue(row, column.kind())), type, collation);
     }
 
-    /** Returns the distinct foreign keys of each table, in an order that does not depend on their names. */
+    /** Returns the distinct foreign keys of each table. */
     private Map<Long, List<Reference>> readReferences() throws SQLException {
         Map<List<?>, Reference> distinct = new LinkedHashMap<>();
         queryResource("read-foreign-keys.sql", this::readReference).stream()
                 .flatMap(Optional::stream)
                 .forEach(key -> distinct.putIfAbsent(
                         List.of(key.childId(), key.childColumnIds(), key.parentId(), key.parentColumnIds()), key));
-        return distinct.values().stream()
-                .sorted(Comparator.comparing(
-                        key -> key.childColumnIds() + " " + key.parentId() + key.parentColumnIds()))
-                .collect(Collectors.groupingBy(Reference::childId));
+        return distinct.values().stream().collect(Collectors.groupingBy(Reference::childId));
     }
 
     /** Reads a foreign key as one between partition roots, with a name that does not depend on any partition. */

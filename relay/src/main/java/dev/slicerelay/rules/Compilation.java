@@ -1,8 +1,23 @@
 package dev.slicerelay.rules;
 
+import java.util.List;
+
 /**
  * The result of compiling a rules file.
  *
  * @param bindings opaque text, which is stored with the rules file and passed to later compilations
+ * @param identities the source's relation and attributes for each table of the definition's schema
+ * @param vacantNames the unqualified names by which another table could replace one of these bindings
+ * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
  */
-public record Compilation(Definition definition, String bindings) {}
+public record Compilation(
+        Definition definition,
+        String bindings,
+        List<TableIdentity> identities,
+        List<String> vacantNames,
+        List<String> tablesAwaitingInit) {
+    /** Returns the object id of each table of the definition's schema. */
+    public long[] getRelationIds() {
+        return identities.stream().mapToLong(TableIdentity::relationId).toArray();
+    }
+}

@@ -4,6 +4,7 @@ import dev.slicerelay.rules.Expression.Constant;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,9 +31,15 @@ final class ConstantEvaluator {
     private static final Set<String> SESSION_DEPENDENT_TYPES = Set.of("money", "daterange", "tsrange", "tstzrange");
 
     private final Connection connection;
+    private final List<BoundLabel> labels = new ArrayList<>();
 
     ConstantEvaluator(Connection connection) {
         this.connection = connection;
+    }
+
+    /** Returns the enum labels among the evaluated constants. */
+    List<BoundLabel> getLabels() {
+        return labels;
     }
 
     /** Evaluates one side of a comparison whose other side has {@code otherType}. */
@@ -63,7 +70,11 @@ final class ConstantEvaluator {
             SourceType type =
                     row.getString(1).equals(otherType.name()) ? otherType : SourceType.forName(row.getString(1));
             requireSessionIndependent(constant.literal(), type.name());
-            return Operand.forConstant(constant.sql(), type, row.getString(2));
+            String text = row.getString(2);
+            if (text != null && !type.enumLabels().isEmpty()) {
+                labels.add(BoundLabel.bindConstant(connection, constant, type, text));
+            }
+            return Operand.forConstant(constant.sql(), type, text);
         });
     }
 

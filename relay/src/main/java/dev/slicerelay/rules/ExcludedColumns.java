@@ -7,16 +7,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The columns that must never reach an office, each with the line of the rules file that excludes it. */
+/** The tables and columns that must never reach an office, each with the line of the rules file that excludes it. */
 final class ExcludedColumns {
-    private final Map<ColumnId, Integer> lines = new HashMap<>();
+    private final Map<ColumnId, Origin> origins = new HashMap<>();
+    private final Map<Long, Integer> tableLines = new HashMap<>();
 
-    void addColumn(SourceTable table, int columnId, int line) {
-        lines.put(new ColumnId(table.id(), columnId), line);
+    /** Excludes a column. {@code fix} tells an operator how to include it. */
+    void addColumn(SourceTable table, int columnId, int line, String fix) {
+        origins.putIfAbsent(new ColumnId(table.id(), columnId), new Origin(line, fix));
+    }
+
+    void addTable(SourceTable table, int line) {
+        tableLines.put(table.id(), line);
     }
 
     boolean containsColumn(SourceTable table, int columnId) {
-        return lines.containsKey(new ColumnId(table.id(), columnId));
+        return origins.containsKey(new ColumnId(table.id(), columnId));
+    }
+
+    boolean containsTable(long tableId) {
+        return tableLines.containsKey(tableId);
+    }
+
+    /** Fails if {@code table}, which the rule on {@code ruleLine} needs, is excluded. */
+    void requireTableIncluded(SourceTable table, int ruleLine) {
+        Integer line = tableLines.get(table.id());
+        if (line != null) {
+            throw new RulesException(
+                    line,
+                    "table " + table.getDisplayName() + " cannot be excluded, because the rule on line " + ruleLine
+                            + " needs it");
+        }
     }
 
     /** Returns the first candidate key with no excluded column, or fails. */
@@ -41,13 +62,13 @@ final class ExcludedColumns {
     /** Fails if any of {@code columnIds}, which {@code dependent} needs, is excluded. */
     void requireIncluded(SourceTable table, List<Integer> columnIds, String dependent) {
         for (int columnId : columnIds) {
-            Integer line = lines.get(new ColumnId(table.id(), columnId));
-            if (line != null) {
+            Origin origin = origins.get(new ColumnId(table.id(), columnId));
+            if (origin != null) {
                 throw new RulesException(
-                        line,
+                        origin.line,
                         "column " + table.getColumn(columnId).name() + " of table " + table.getDisplayName()
                                 + " cannot be excluded, because " + dependent
-                                + " needs it; remove it from exclude_columns");
+                                + " needs it; " + origin.fix);
             }
         }
     }
@@ -59,13 +80,13 @@ final class ExcludedColumns {
             SourceTable ancestor = catalog.getTable(ancestorIds.remove());
             ancestorIds.addAll(ancestor.parentIds());
             for (SourceColumn column : ancestor.columns()) {
-                Integer line = lines.get(new ColumnId(ancestor.id(), column.id()));
-                if (line != null
+                Origin origin = origins.get(new ColumnId(ancestor.id(), column.id()));
+                if (origin != null
                         && table.columns().stream()
                                 .anyMatch(
                                         own -> own.name().equals(column.name()) && !containsColumn(table, own.id()))) {
                     throw new RulesException(
-                            line,
+                            origin.line,
                             "table " + table.getDisplayName() + " inherits the excluded column " + column.name()
                                     + " from table " + ancestor.getDisplayName()
                                     + "; list it under the exclude_columns of both, and run \"slicerelay init\"");
@@ -74,5 +95,7 @@ final class ExcludedColumns {
         }
     }
 
-    private record ColumnId(long tableId, int attributeNumber) {}
+    private record Origin(int line, String fix) {}
+
+    private record ColumnId(long tableId, int columnId) {}
 }

@@ -17,8 +17,9 @@ sealed interface Expression {
      *
      * @param literal the literal's token, with its quotes
      * @param sql the whole constant
+     * @param tokenIndex the index of its first token in the predicate, or -1 if it is implied
      */
-    record Constant(String literal, String sql) implements Expression {
+    record Constant(String literal, String sql, int tokenIndex) implements Expression {
         /** Returns whether PostgreSQL infers the type from the other operand. */
         boolean isUntyped() {
             return literal.equals(sql) && (literal.endsWith("'") || literal.equalsIgnoreCase("null"));

@@ -144,7 +144,7 @@ public final class Planner {
                 .filter(key -> key.parentTable() == index)
                 .map(key -> "referenced by " + describeForeignKey(key.childTable(), key));
         List<String> excludedColumns =
-                new ArrayList<>(catalog.getTable(table.id()).getColumnNames());
+                new ArrayList<>(catalog.findTable(table).orElseThrow().getColumnNames());
         table.columns().forEach(column -> excludedColumns.remove(column.name()));
         return new TablePlan(
                 table.getDisplayName(), Stream.concat(rules, references).toList(), excludedColumns);

@@ -42,6 +42,11 @@ final class PredicateCompiler {
         return enumOrders;
     }
 
+    /** Returns the enum labels that the compiled predicates name. */
+    List<BoundLabel> getLabels() {
+        return constants.getLabels();
+    }
+
     private Condition compileCondition(Expression expression) throws SQLException {
         return switch (expression) {
             case Expression.And(List<Expression> operands) -> compileJunction(operands, Truth.FALSE);
@@ -54,7 +59,7 @@ final class PredicateCompiler {
             case Expression.InList list -> compileInList(list);
             case Expression.Like like -> compileLike(like);
             case ColumnReference _, Constant _, ByteOrdered _ ->
-                compileComparison(new Comparison("=", expression, new Constant("TRUE", "TRUE")));
+                compileComparison(new Comparison("=", expression, new Constant("TRUE", "TRUE", -1)));
         };
     }
 

@@ -196,7 +196,7 @@ final class PredicateParser {
             tokens.expectText("as");
             skipTypeName();
             tokens.expectText(")");
-            return new Constant(literal, tokens.formatSql(start));
+            return new Constant(literal, tokens.formatSql(start), start);
         }
         if (tokens.isAt(Kind.QUOTED)) {
             String quoted = tokens.readText();
@@ -208,13 +208,13 @@ final class PredicateParser {
                 return parseColumn(word);
             }
             skipTypeNameContinuation();
-            return new Constant(readLiteral(), tokens.formatSql(start));
+            return new Constant(readLiteral(), tokens.formatSql(start), start);
         }
         String literal = readLiteral();
         if (tokens.acceptText("::")) {
             skipTypeName();
         }
-        return new Constant(literal, tokens.formatSql(start));
+        return new Constant(literal, tokens.formatSql(start), start);
     }
 
     private Expression parseColumn(String name) {

@@ -68,6 +68,15 @@ final class PredicateTokens {
         texts.set(index - 1, text);
     }
 
+    /** Replaces the first string literal at or after the index {@code start}. */
+    void replaceNextString(int start, String literal) {
+        texts.set(start + kinds.subList(start, kinds.size()).indexOf(Kind.STRING), literal);
+    }
+
+    String formatAll() {
+        return String.join(" ", texts);
+    }
+
     /** Returns the tokens from {@code start} up to the cursor. */
     String formatSql(int start) {
         return String.join(" ", texts.subList(start, index));

@@ -2,6 +2,8 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
@@ -36,7 +38,10 @@ public final class RulesCompiler {
 
     private final Connection connection;
     private final RulesFile file;
-    private final Catalog catalog;
+    private final Bindings previous;
+    private final Bindings current;
+    private final Identities identities;
+    private final FollowedKeys followedKeys;
     private final NameResolver resolver;
     private final ExcludedColumns excluded;
     private final Map<Long, Integer> ruleLines = new HashMap<>();
@@ -50,24 +55,40 @@ public final class RulesCompiler {
             throws SQLException {
         this.connection = connection;
         this.file = file;
-        catalog = CatalogReader.readCatalog(connection);
-        resolver = new NameResolver(catalog, Bindings.parseJson(bindings), followsBindings);
+        previous = Bindings.parseJson(bindings);
+        if (followsBindings && previous.approvedTableIds().isEmpty()) {
+            throw new ConfigurationException(
+                    "an earlier release installed the rules; run: slicerelay init --source URL --rules FILE");
+        }
+        identities = new Identities(CatalogReader.readCatalog(connection), previous);
+        current = Bindings.createEmpty(identities.getCatalog().id());
+        resolver = new NameResolver(identities.getCatalog(), previous, current, followsBindings);
         offices = resolver.resolveTable(file.getOfficesTable());
         for (RuleEntry entry : file.getEntries()) {
             ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
         }
-        excluded = resolver.resolveExclusions(file.getExclusions());
+        ExclusionResolver exclusions = new ExclusionResolver(resolver, identities);
+        excluded = exclusions.resolveExclusions(file.getExclusions());
+        ruleLines.forEach((id, line) ->
+                excluded.requireTableIncluded(identities.getCatalog().getTable(id), line));
+        followedKeys = new FollowedKeys(
+                identities,
+                excluded,
+                id -> !followsBindings
+                        || ruleLines.containsKey(id)
+                        || previous.approvedTableIds().contains(id));
+        if (followsBindings) {
+            followedKeys.requireCounterparts(previous.references());
+        }
+        Catalog catalog = followedKeys.filterCatalog();
         TableValidator validator = new TableValidator(catalog, excluded, ruleLines);
         builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator);
-        for (RulesFile.Exclusion exclusion : file.getExclusions()) {
-            resolver.requireRenamedTablesExcluded(exclusion, excluded, table -> builder.getTableIndex(table) >= 0);
-        }
+        exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0);
         officeId = validator.getOfficeIdColumn(offices, file.getOfficesTable().line());
     }
 
-    /** Compiles installed rules. Names follow the objects in {@code bindings} through renames. */
-    public static Compilation compile(Connection connection, RulesFile file, @Nullable String bindings)
-            throws SQLException {
+    /** Compiles installed rules. Names follow the {@link Identities} in {@code bindings}. */
+    public static Compilation compile(Connection connection, RulesFile file, String bindings) throws SQLException {
         return new RulesCompiler(connection, file, bindings, true).compileFile();
     }
 
@@ -91,7 +112,40 @@ public final class RulesCompiler {
                 replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
         signatures.add("offices " + officesTable + " " + replicated);
         Definition definition = new Definition(computeId(schema), schema, officesTable, replicated, rules);
-        return new Compilation(definition, resolver.getBindings().formatJson());
+        recordSchema(schema);
+        return new Compilation(
+                definition,
+                current.formatJson(),
+                schema.tables().stream()
+                        .map(table -> identities.getIdentity(table.id()))
+                        .toList(),
+                current.identities().stream()
+                        .flatMap(identity -> identity.listVacantNames().stream())
+                        .map(TableIdentity.QualifiedName::name)
+                        .toList(),
+                followedKeys.listTablesAwaitingInit(builder.getTableIds()));
+    }
+
+    private void recordSchema(Schema schema) {
+        current.approvedTableIds().addAll(builder.getTableIds());
+        if (resolver.followsBindings()) {
+            current.approvedTableIds().addAll(previous.approvedTableIds());
+        }
+        current.references().addAll(builder.getReferences());
+        for (Table table : schema.tables()) {
+            current.keys()
+                    .put(
+                            table.id(),
+                            table.getColumns(table.keyColumns()).stream()
+                                    .map(Column::id)
+                                    .toList());
+        }
+        Set<Long> tableIds = new TreeSet<>(current.approvedTableIds());
+        current.tables().values().forEach(table -> tableIds.add(table.id()));
+        for (long tableId : tableIds) {
+            TableIdentity identity = identities.getIdentity(tableId);
+            current.identities().add(resolver.followsBindings() ? identity : identity.withoutFormerNames());
+        }
     }
 
     private Rule compileRule(RuleEntry entry) throws SQLException {
@@ -117,7 +171,11 @@ public final class RulesCompiler {
     private Rule.Filter compileFilter(RuleEntry entry, SourceTable table, RulesFile.Where where) throws SQLException {
         String context = "in the where predicate of table " + table.getDisplayName() + ": ";
         List<String> operands = new ArrayList<>();
-        PredicateParser parser = new PredicateParser(where.sql(), name -> {
+        int ruleIndex = file.getEntries().indexOf(entry);
+        List<BoundLabel> labels =
+                resolver.followsBindings() ? previous.labels().getOrDefault(ruleIndex, List.of()) : List.of();
+        String sql = BoundLabel.renameLabels(connection, where.sql(), labels, identities.isRestored());
+        PredicateParser parser = new PredicateParser(sql, name -> {
             SourceColumn column = resolveIncludedColumn(entry, table, new Name(name, where.line()));
             operands.add(column.id() + " " + builder.buildColumn(table, column).sqlType());
             return new Expression.ColumnReference(
@@ -127,7 +185,7 @@ public final class RulesCompiler {
         try {
             PredicateCompiler compiler = new PredicateCompiler(connection);
             Predicate<Row> predicate = compiler.compilePredicate(parser.parsePredicate());
-
+            current.labels().put(ruleIndex, compiler.getLabels());
             if (!resolver.followsBindings()) {
                 // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
                 String probe = "SELECT FROM " + Statements.quoteIdentifier(table.namespace()) + "."
@@ -176,6 +234,9 @@ public final class RulesCompiler {
     private int resolveForeignKey(RuleEntry entry, Name child, Name parent) {
         Reference key = resolver.resolveForeignKey(child, parent, entry.via(), entry.line());
         SourceTable source = resolver.resolveTable(entry.argument());
+        excluded.requireTableIncluded(source, entry.line());
+        excluded.requireIncluded(
+                resolver.resolveTable(child), key.childColumnIds(), "the rule on line " + entry.line());
         int index = builder.getForeignKeyIndex(key);
         if (index < 0) {
             throw new RulesException(

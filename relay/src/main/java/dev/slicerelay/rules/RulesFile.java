@@ -96,5 +96,15 @@ public final class RulesFile {
 
     record Where(String sql, int line) {}
 
-    record Exclusion(Name table, List<Name> columns) {}
+    enum ExclusionKind {
+        EXCLUDE,
+        EXCLUDE_COLUMNS,
+        INCLUDE_COLUMNS;
+
+        String getKey() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    record Exclusion(Name table, ExclusionKind kind, List<Name> columns) {}
 }

@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.RulesFile.Exclusion;
+import dev.slicerelay.rules.RulesFile.ExclusionKind;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
 import dev.slicerelay.rules.RulesFile.SelectorKind;
 import dev.slicerelay.rules.RulesFile.Where;
@@ -34,6 +35,8 @@ final class RulesParser {
     private static final int MAX_DEPTH = 20;
     private static final List<String> SELECTOR_KEYS =
             Stream.of(SelectorKind.values()).map(SelectorKind::getKey).toList();
+    private static final List<String> EXCLUSION_KEYS =
+            Stream.of(ExclusionKind.values()).map(ExclusionKind::getKey).toList();
     private static final List<String> RULE_KEYS = Stream.concat(
                     Stream.of("table", "via", "where"), SELECTOR_KEYS.stream())
             .toList();
@@ -91,20 +94,11 @@ final class RulesParser {
     private static RuleEntry readEntry(Node node) {
         Map<String, Node> fields = readFields(node, "a rule", RULE_KEYS);
         Name table = readName(requireField(node, fields, "table"), "table");
-        List<SelectorKind> selectors = Stream.of(SelectorKind.values())
-                .filter(kind -> fields.containsKey(kind.getKey()))
-                .toList();
-        if (selectors.size() != 1) {
-            throw new RulesException(
-                    getLine(node),
-                    "the rule for table " + table.text() + " needs exactly one of " + String.join(", ", SELECTOR_KEYS)
-                            + ", but has " + selectors.size());
-        }
-        SelectorKind selector = selectors.getFirst();
+        SelectorKind selector =
+                SelectorKind.values()[findOnlyKey(node, "the rule for table " + table.text(), fields, SELECTOR_KEYS)];
         Name argument = readName(requireField(node, fields, selector.getKey()), selector.getKey());
-        if (selector == SelectorKind.ALL_OFFICES && !argument.text().equalsIgnoreCase("true")) {
-            throw new RulesException(
-                    argument.line(), "\"all_offices\" must be true, found \"" + argument.text() + "\"");
+        if (selector == SelectorKind.ALL_OFFICES) {
+            requireTrue(argument, selector.getKey());
         }
         Node viaNode = fields.get("via");
         List<Name> via = viaNode == null ? List.of() : readNames(viaNode, "via");
@@ -124,13 +118,37 @@ final class RulesParser {
 
     private static List<Exclusion> readExclusions(Node tables) {
         List<Exclusion> exclusions = new ArrayList<>();
-        readMapping(tables, "\"tables\"").forEach((table, node) -> {
-            Map<String, Node> fields =
-                    readFields(node, "the entry of table " + table.text(), List.of("exclude_columns"));
-            exclusions.add(
-                    new Exclusion(table, readNames(requireField(node, fields, "exclude_columns"), "exclude_columns")));
-        });
+        readMapping(tables, "\"tables\"").forEach((table, node) -> exclusions.add(readExclusion(table, node)));
         return exclusions;
+    }
+
+    private static Exclusion readExclusion(Name table, Node node) {
+        String description = "the entry of table " + table.text();
+        Map<String, Node> fields = readFields(node, description, EXCLUSION_KEYS);
+        ExclusionKind kind = ExclusionKind.values()[findOnlyKey(node, description, fields, EXCLUSION_KEYS)];
+        Node value = requireField(node, fields, kind.getKey());
+        if (kind == ExclusionKind.EXCLUDE) {
+            requireTrue(readName(value, kind.getKey()), kind.getKey());
+            return new Exclusion(table, kind, List.of());
+        }
+        return new Exclusion(table, kind, readNames(value, kind.getKey()));
+    }
+
+    /** Returns the index of the only one of {@code keys} that {@code fields} has, or fails. */
+    private static int findOnlyKey(Node node, String description, Map<String, Node> fields, List<String> keys) {
+        List<String> present = keys.stream().filter(fields::containsKey).toList();
+        if (present.size() != 1) {
+            throw new RulesException(
+                    getLine(node),
+                    description + " needs exactly one of " + String.join(", ", keys) + ", but has " + present.size());
+        }
+        return keys.indexOf(present.getFirst());
+    }
+
+    private static void requireTrue(Name value, String key) {
+        if (!value.text().equalsIgnoreCase("true")) {
+            throw new RulesException(value.line(), "\"" + key + "\" must be true, found \"" + value.text() + "\"");
+        }
     }
 
     private static Map<String, Node> readFields(Node node, String description, List<String> validKeys) {

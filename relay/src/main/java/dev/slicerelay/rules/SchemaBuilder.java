@@ -33,6 +33,14 @@ final class SchemaBuilder {
                 .toList();
     }
 
+    List<Long> getTableIds() {
+        return tableIds;
+    }
+
+    List<Reference> getReferences() {
+        return references;
+    }
+
     /** Returns the index of {@code table}, or -1 if it is not replicated. */
     int getTableIndex(SourceTable table) {
         return tableIds.indexOf(table.id());
@@ -70,13 +78,13 @@ final class SchemaBuilder {
 
     /** Removes the padding of a character(n) that references text, because SQLite would find no parent for it. */
     Column buildColumn(SourceTable table, SourceColumn source) {
+        List<Reference> followedKeys = catalog.getTable(table.id()).references();
         // An initial value in a key could be a duplicate, and in a foreign key an orphan.
         boolean isKeyColumn = excluded.chooseKey(table).contains(source.id())
-                || table.references().stream()
-                        .anyMatch(key -> key.childColumnIds().contains(source.id()));
+                || followedKeys.stream().anyMatch(key -> key.childColumnIds().contains(source.id()));
         Column column = isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated();
         boolean referencesText = column.kind() == ValueKind.PADDED_TEXT
-                && table.references().stream()
+                && followedKeys.stream()
                         .filter(key -> key.childColumnIds().contains(column.id()))
                         .anyMatch(key -> catalog.getParentColumn(
                                                 key, key.childColumnIds().indexOf(column.id()))

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -219,8 +218,7 @@ public final class SliceQuery implements AutoCloseable {
 
     private String formatSourceTable(int tableIndex) {
         Table table = schema.getTable(tableIndex);
-        SourceTable source = catalog.tables().get(table.id());
-        return (source != null && source.inherited() ? "ONLY " : "") + quoteTable(table);
+        return (catalog.findTable(table).filter(SourceTable::inherited).isPresent() ? "ONLY " : "") + quoteTable(table);
     }
 
     private String formatMembers(int table) {
@@ -240,8 +238,8 @@ public final class SliceQuery implements AutoCloseable {
 
     private SourceColumn getSourceColumn(int tableIndex, int column) {
         Table table = schema.getTable(tableIndex);
-        return Optional.ofNullable(catalog.tables().get(table.id()))
-                .flatMap(source -> source.findColumn(table.columns().get(column).id()))
+        return catalog.findTable(table)
+                .flatMap(source -> source.findColumn(table.columns().get(column).name()))
                 .orElseThrow(() -> new IllegalStateException(
                         "table " + table.getDisplayName() + " changed after the rules were compiled; retry"));
     }

@@ -1,17 +1,21 @@
 package dev.slicerelay.rules;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relation in the source's catalog. Column lists hold attribute numbers.
+ * A relation in the source's catalog. Column lists hold column ids.
  *
  * @param refusal why the relation cannot be captured, with the fix; null if it can
  * @param isViewOrPartition whether its rows can be replicated only under another table's name
  * @param inherited whether it has inheritance children, which are not partitions
  * @param parentIds the tables from which it directly inherits
  * @param references the foreign keys of the table and of its partitions
+ * @param derivations the inputs of the generated columns of the table and of its partitions
  */
 record SourceTable(
         long id,
@@ -23,7 +27,73 @@ record SourceTable(
         List<Long> parentIds,
         List<SourceColumn> columns,
         List<Index> indexes,
-        List<Reference> references) {
+        List<Reference> references,
+        List<Derivation> derivations) {
+    /**
+     * Replaces object ids and attribute numbers with the ids of {@code getIdentity}, which takes an object id. The order
+     * of columns and foreign keys then depends on those ids alone, and {@code preferredKey} is the first candidate key.
+     */
+    SourceTable translateIds(LongFunction<TableIdentity> getIdentity, List<Integer> preferredKey) {
+        TableIdentity identity = getIdentity.apply(id);
+        List<SourceColumn> newColumns = columns.stream()
+                .map(column -> column.withReplicated(column.replicated().withId(identity.getColumnId(column.id()))))
+                .sorted(Comparator.comparingInt(SourceColumn::id))
+                .toList();
+        List<Index> newIndexes = indexes.stream()
+                .map(index -> new Index(identity.getColumnIds(index.columnIds), index.primary, index.unique))
+                .sorted(Comparator.comparing(index -> !index.columnIds.equals(preferredKey)))
+                .toList();
+        List<Reference> newReferences = references.stream()
+                .map(key -> {
+                    TableIdentity parent = getIdentity.apply(key.parentId);
+                    return new Reference(
+                            key.name,
+                            identity.id(),
+                            identity.getColumnIds(key.childColumnIds),
+                            parent.id(),
+                            parent.getColumnIds(key.parentColumnIds));
+                })
+                .sorted(Comparator.comparing(key -> key.childColumnIds + " " + key.parentId + key.parentColumnIds))
+                .toList();
+        List<Long> newParentIds = parentIds.stream()
+                .map(parentId -> getIdentity.apply(parentId).id())
+                .toList();
+        return new SourceTable(
+                identity.id(),
+                namespace,
+                name,
+                refusal,
+                isViewOrPartition,
+                inherited,
+                newParentIds,
+                newColumns,
+                newIndexes,
+                newReferences,
+                derivations);
+    }
+
+    SourceTable filterReferences(Predicate<Reference> isKept) {
+        return new SourceTable(
+                id,
+                namespace,
+                name,
+                refusal,
+                isViewOrPartition,
+                inherited,
+                parentIds,
+                columns,
+                indexes,
+                references.stream().filter(isKept).toList(),
+                derivations);
+    }
+
+    /** Returns the columns that are generated from {@code input}. */
+    List<SourceColumn> listGeneratedColumns(SourceColumn input) {
+        return columns.stream()
+                .filter(column -> derivations.contains(new Derivation(column.name(), input.name())))
+                .toList();
+    }
+
     String getDisplayName() {
         return namespace.equals("public") ? name : getQualifiedName();
     }
@@ -40,6 +110,12 @@ record SourceTable(
         return columnName.findMatch(columns, SourceColumn::name);
     }
 
+    Optional<SourceColumn> findColumn(String exactName) {
+        return columns.stream()
+                .filter(column -> column.name().equals(exactName))
+                .findFirst();
+    }
+
     SourceColumn getColumn(int columnId) {
         return findColumn(columnId).orElseThrow();
     }
@@ -52,7 +128,7 @@ record SourceTable(
         return columnIds.stream().map(columnId -> getColumn(columnId).name()).toList();
     }
 
-    /** Returns the primary key or, without one, the NOT NULL unique keys from oldest to newest. */
+    /** Returns the primary key or, without one, the NOT NULL unique keys in order of preference. */
     List<List<Integer>> getCandidateKeys() {
         boolean hasPrimaryKey = indexes.stream().anyMatch(Index::primary);
         return indexes.stream()
@@ -62,6 +138,8 @@ record SourceTable(
                         .allMatch(columnId -> getColumn(columnId).replicated().notNull()))
                 .toList();
     }
+
+    record Derivation(String generatedName, String inputName) {}
 
     record Index(List<Integer> columnIds, boolean primary, boolean unique) {}
 

@@ -1,7 +1,7 @@
 -- Stores a catalog state with its first horizon, and starts an epoch if the server has restarted. COMMIT is sent in the
 -- same round trip, so a paused client never holds the horizon number.
 WITH input AS (
-    SELECT ?::bigint[]::oid[] AS roots, ?::text AS state, ?::text AS bindings,
+    SELECT ?::bigint[]::oid[] AS roots, ?::text[]::name[] AS vacant_names, ?::text AS state, ?::text AS bindings,
         coalesce((SELECT max(number) + 1 FROM slicerelay.horizon), (SELECT max(first_horizon) FROM slicerelay.epoch), 1) AS number
 ), user_type AS (
     SELECT DISTINCT t.oid, t.typrelid
@@ -19,8 +19,9 @@ WITH input AS (
     SELECT number, slicerelay.get_origin() FROM input WHERE NOT EXISTS (TABLE current_epoch)
     RETURNING id
 ), new_state AS (
-    INSERT INTO slicerelay.catalog_state
-    SELECT number, relations, types, slicerelay.compute_checksum(relations, types), state FROM input, watched
+    INSERT INTO slicerelay.catalog_state (first_horizon, relations, types, vacant_names, checksum, state)
+    SELECT number, relations, types, vacant_names, slicerelay.compute_checksum(relations, types, vacant_names), state
+    FROM input, watched
 ), new_bindings AS (
     UPDATE slicerelay.installation i SET bindings = input.bindings FROM input WHERE i.bindings <> input.bindings
 )

@@ -1,1 +1,1 @@
-SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}')
+SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}', '{}')

@@ -9,7 +9,9 @@ $$;
 
 -- Changes with every write to a catalog row that describes the given objects, with the rules, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
-CREATE OR REPLACE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[]) RETURNS bigint LANGUAGE plpgsql STABLE
+-- It also changes when a relation takes one of vacant_names, or the schema of such a relation is renamed.
+CREATE OR REPLACE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[], vacant_names name[])
+RETURNS bigint LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
     RETURN (
@@ -19,6 +21,8 @@ BEGIN
         SELECT hash_array_extended(ARRAY(
             SELECT xmin FROM class
             UNION ALL SELECT xmin FROM pg_namespace WHERE oid = ANY (ARRAY(SELECT relnamespace FROM class))
+            UNION ALL (SELECT unnest(ARRAY[c.xmin, (SELECT xmin FROM pg_namespace WHERE oid = relnamespace)])
+                FROM pg_class c WHERE relname = ANY (vacant_names) AND relpersistence <> 't' ORDER BY relname, relnamespace)
             UNION ALL SELECT xmin FROM pg_attribute
                 WHERE attrelid = ANY (ARRAY(SELECT oid FROM class WHERE NOT relispartition)) AND attnum > 0
             UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid = ANY (relations)
@@ -121,5 +125,8 @@ END $$;
 -- The latest horizon, unless the catalog has changed since.
 CREATE OR REPLACE VIEW slicerelay.extensible_horizon AS
     SELECT * FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) latest
-    WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types)
+    WHERE (SELECT checksum = slicerelay.compute_checksum(relations, types, vacant_names)
         FROM slicerelay.catalog_state WHERE first_horizon = latest.catalog_state);
+
+-- The signature of format version 3.
+DROP FUNCTION IF EXISTS slicerelay.compute_checksum(oid[], oid[]);

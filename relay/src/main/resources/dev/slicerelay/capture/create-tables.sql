@@ -27,6 +27,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.catalog_state (
     checksum bigint NOT NULL,
     state text NOT NULL
 );
+ALTER TABLE slicerelay.catalog_state ADD COLUMN IF NOT EXISTS vacant_names name[] NOT NULL DEFAULT '{}';
 
 CREATE TABLE IF NOT EXISTS slicerelay.horizon (
     number bigint PRIMARY KEY,

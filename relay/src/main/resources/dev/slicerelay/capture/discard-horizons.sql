@@ -5,7 +5,7 @@ WITH latest AS (
     SELECT number, catalog_state FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) h
     WHERE CASE WHEN created_at < now() - ? * interval '1 millisecond'
         AND (SELECT origin = slicerelay.get_origin() FROM slicerelay.epoch WHERE id = h.epoch)
-        AND (SELECT checksum <> slicerelay.compute_checksum(relations, types)
+        AND (SELECT checksum <> slicerelay.compute_checksum(relations, types, vacant_names)
             FROM slicerelay.catalog_state WHERE first_horizon = h.catalog_state)
         THEN slicerelay.has_records(snapshot, pg_current_snapshot()) END
 ), new_epoch AS (

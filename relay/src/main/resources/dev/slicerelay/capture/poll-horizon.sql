@@ -6,7 +6,7 @@ WITH latest AS MATERIALIZED (
         WHEN pg_current_snapshot()::text = ? THEN 'CURRENT'
         WHEN clock_timestamp() BETWEEN h.created_at AND h.created_at + ? * interval '1 millisecond'
             OR clock_timestamp() BETWEEN i.reserved_until - interval '2 seconds' AND i.reserved_until THEN 'DEFERRED'
-        WHEN (SELECT checksum <> slicerelay.compute_checksum(relations, types)
+        WHEN (SELECT checksum <> slicerelay.compute_checksum(relations, types, vacant_names)
             FROM slicerelay.catalog_state WHERE first_horizon = h.catalog_state) THEN 'CATALOG_CHANGED'
         WHEN slicerelay.has_records(h.snapshot, pg_current_snapshot()) THEN 'APPENDED'
         ELSE 'CURRENT' END AS outcome

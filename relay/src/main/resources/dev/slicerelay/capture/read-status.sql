@@ -2,7 +2,7 @@ SELECT latest.epoch, latest.number, slicerelay.to_micros(latest.created_at),
     (SELECT sum(pg_total_relation_size('slicerelay.journal_' || segment))::bigint FROM generate_series(0, 3) segment) AS journal_bytes,
     (SELECT slicerelay.to_micros(now()) - slicerelay.to_micros(created_at) FROM slicerelay.oldest_horizon
         WHERE EXISTS (TABLE slicerelay.journal)) AS journal_age_micros,
-    CASE WHEN state.checksum = slicerelay.compute_checksum(state.relations, state.types)
+    CASE WHEN state.checksum = slicerelay.compute_checksum(state.relations, state.types, state.vacant_names)
         THEN slicerelay.has_records(latest.snapshot, pg_current_snapshot()) ELSE true END AS pending_changes,
     oldest.pid, slicerelay.to_micros(now()) - slicerelay.to_micros(oldest.started_at) AS transaction_age_micros
 FROM slicerelay.installation

@@ -5,6 +5,7 @@ SELECT i.indrelid, i.indisprimary, i.indisunique,
        (i.indkey::int2[])[0:i.indnkeyatts - 1]::int4[] AS column_ids
 FROM pg_index i
 JOIN pg_class c ON c.oid = i.indexrelid
+JOIN pg_class t ON t.oid = i.indrelid AND t.relkind IN ('r', 'p') AND NOT t.relispartition
 JOIN pg_am m ON m.oid = c.relam
 WHERE i.indrelid >= 16384 AND i.indisvalid AND i.indexprs IS NULL AND i.indpred IS NULL
   AND (i.indisprimary OR m.amname = 'btree' AND NOT EXISTS (

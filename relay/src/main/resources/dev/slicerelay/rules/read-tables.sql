@@ -12,7 +12,10 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
        c.relkind = 'f' AS is_foreign,
        ARRAY(SELECT inhparent::bigint FROM pg_inherits WHERE inhrelid = c.oid AND NOT c.relispartition) AS parent_ids,
        c.relpersistence = 'u' AS unlogged,
-       c.relkind = 'r' AND c.oid IN (SELECT inhparent FROM pg_inherits) AS inherited,
+       -- Only its own session sees the rows of a temporary child.
+       c.relkind = 'r' AND c.oid IN (
+           SELECT inhparent FROM pg_inherits JOIN pg_class child ON child.oid = inhrelid AND child.relpersistence <> 't'
+       ) AS inherited,
        -- The column conperiod exists from PostgreSQL 18.
        c.oid IN (
            SELECT conrelid FROM pg_constraint k WHERE contype = 'f' AND (to_jsonb(k) ->> 'conperiod')::boolean

@@ -182,8 +182,30 @@ class CatalogChangeTest {
     }
 
     @Test
-    void capturesTablesThatForeignKeysReach() {
-        assertChange("ALTER TABLE price ADD CONSTRAINT brand_key FOREIGN KEY (amount) REFERENCES brand", "rebuild");
+    void followsSwappedTablesAndColumns() {
+        assertChange("""
+                CREATE TABLE price_new (product_id integer REFERENCES product, amount integer, note text, id integer PRIMARY KEY);
+                INSERT INTO price_new SELECT product_id, amount + 1, note, id FROM price;
+                ALTER TABLE price RENAME TO price_old""");
+        assertChange("ALTER TABLE price_new RENAME TO price", "price");
+        assertChange("UPDATE price SET note = 'new' WHERE id = 1; DELETE FROM price_old");
+        assertThat(feed.getRows("price")).containsExactly("1|new|11|1", "2|b|21|1");
+
+        assertChange(
+                "ALTER TABLE price DROP product_id, ADD product_id integer CONSTRAINT price_new_product_id_fkey REFERENCES product",
+                "price");
+        assertChange(
+                "CREATE SCHEMA next; CREATE TABLE next.sale (LIKE sale INCLUDING ALL); CREATE SCHEMA old; ALTER TABLE sale SET SCHEMA old");
+        assertChange("ALTER TABLE next.sale SET SCHEMA public", "sale");
+        assertThat(feed.getRows("sale")).isEmpty();
+    }
+
+    @Test
+    void capturesReferencedTableOnceInitReachesIt() throws SQLException {
+        assertChange("ALTER TABLE price ADD CONSTRAINT brand_key FOREIGN KEY (amount) REFERENCES brand");
+        assertThat(feed.getRows("brand")).isEmpty();
+        TestFeed.installRules(database, TestFeed.formatRules("price", "sale"));
+        feed.assertCopies("rebuild");
         assertChange("INSERT INTO brand VALUES (30)");
         assertThat(feed.getRows("brand")).containsExactly("10", "20", "30");
         assertChange("ALTER TABLE price DROP CONSTRAINT brand_key", "rebuild");

@@ -9,7 +9,6 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
-import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.io.IOException;
@@ -100,9 +99,8 @@ final class TestFeed implements AutoCloseable {
                 .map(column -> Statements.quoteIdentifier(column.name()))
                 .collect(Collectors.joining(","));
         try (Connection connection = source.openConnection()) {
-            String name = Sql.queryRows(
-                            connection, "SELECT ?::oid::regclass::text", row -> row.getString(1), table.id())
-                    .getFirst();
+            String name =
+                    Statements.quoteIdentifier(table.namespace()) + "." + Statements.quoteIdentifier(table.name());
             StringWriter output = new StringWriter();
             connection
                     .unwrap(PGConnection.class)

@@ -186,7 +186,7 @@ final class RulesCompilerTest {
     }
 
     @Test
-    void refusesToSendExcludedColumnOfRenamedReplacement() throws SQLException {
+    void keepsColumnOfRenamedReplacementExcluded() throws SQLException {
         recompileAfter("""
         ALTER TABLE product RENAME TO old; CREATE TABLE product (LIKE old INCLUDING ALL);
         ALTER TABLE invoice DROP CONSTRAINT invoice_code_fkey, ADD FOREIGN KEY (code) REFERENCES product
@@ -195,8 +195,10 @@ final class RulesCompilerTest {
                 RulesCompiler.rebind(fixture.getConnection(), RulesFixture.parseRules(RULES), installed.bindings());
 
         assertThat(rebound.definition().id()).isEqualTo(installed.definition().id());
-        assertThatThrownBy(() -> recompileAfter("ALTER TABLE product RENAME TO item"))
-                .hasMessageContainingAll("line 6", "renamed to item");
+        assertThat(getTable(recompileAfter("ALTER TABLE product RENAME TO item"), "item")
+                        .columns())
+                .extracting(Column::name)
+                .containsExactly("code", "price");
     }
 
     @Test
@@ -321,14 +323,15 @@ final class RulesCompilerTest {
 
     @Test
     void replicatesOnlyPlainIndexes() throws SQLException {
-        Table table = getTable(recompileAfter("""
+        fixture.executeScript("""
                 CREATE TABLE region (nullable int UNIQUE, code int NOT NULL, name text, UNIQUE (code) INCLUDE (name));
                 CREATE INDEX ON region (name text_pattern_ops, code DESC);
                 CREATE INDEX ON region USING hash (name);
                 CREATE UNIQUE INDEX ON region (lower(name));
                 CREATE UNIQUE INDEX ON region (name) WHERE code > 0;
                 ALTER TABLE account ADD region_code int REFERENCES region (code)
-                """), "region");
+                """);
+        Table table = getTable(fixture.compileRules(RULES).definition(), "region");
         assertThat(table.keyColumns()).containsExactly(1);
         assertThat(table.uniqueKeys()).containsExactly(List.of(0));
         assertThat(table.indexes()).containsExactly(List.of(2, 1));

@@ -71,7 +71,7 @@ final class DefinitionChangeTest {
 
     @Test
     void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
-        fixture.startCluster(RULES, 2);
+        fixture.startClusterWithApprovedRegion(2);
         List<Integer> logLengths = fixture.getOffices().stream()
                 .map(office -> office.readLog().length())
                 .toList();

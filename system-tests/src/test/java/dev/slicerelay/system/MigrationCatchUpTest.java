@@ -20,7 +20,7 @@ final class MigrationCatchUpTest {
 
     @Test
     void officesCrossRebuildsThatAddAndRemoveTables() {
-        fixture.startCluster(RULES, 1);
+        fixture.startClusterWithApprovedRegion(1);
         fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "UPDATE account SET branch_id = 1 + branch_id % 4 WHERE id < 15; DELETE FROM price WHERE id < 30",
@@ -67,7 +67,7 @@ final class MigrationCatchUpTest {
 
     @Test
     void columnThatRebuildAppendedTakesNameOfDroppedColumn() {
-        fixture.startCluster(RULES, 1);
+        fixture.startClusterWithApprovedRegion(1);
         fixture.stopOfflineOffices();
 
         fixture.applyChanges(
@@ -79,7 +79,7 @@ final class MigrationCatchUpTest {
 
     @Test
     void parkedRowsSurviveRebuildThatChangesTableIndexes() {
-        fixture.startCluster(RULES, 1);
+        fixture.startClusterWithApprovedRegion(1);
         for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
             office.getDatabase().execute("CREATE UNIQUE INDEX local_amount ON price (amount)");
         }

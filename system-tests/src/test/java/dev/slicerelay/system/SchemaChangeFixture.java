@@ -72,9 +72,13 @@ final class SchemaChangeFixture implements AfterEachCallback {
 
     /** Installs {@code rules}, starts the nodes and waits for the first loads. */
     void startCluster(String rules, int relayCount) {
+        installRules(rules);
+        startNodes(relayCount);
+    }
+
+    private void startNodes(int relayCount) {
         // A relay ends its sessions while it rebuilds or switches to another schema.
         base.allowWarning("will retry: (the relay is rebuilding its store|the schema has changed)");
-        installRules(rules);
         for (int index = 0; index < relayCount; index++) {
             cluster.startRelay();
         }
@@ -88,6 +92,15 @@ final class SchemaChangeFixture implements AfterEachCallback {
                     getDeliveryLog(officeId).toString());
         }
         awaitExactSlices("the first load");
+    }
+
+    /** Starts with rules that have reached the table region, so that a migration's foreign key to it is followed. */
+    void startClusterWithApprovedRegion(int relayCount) {
+        base.getSource()
+                .execute("ALTER TABLE account ADD CONSTRAINT approval FOREIGN KEY (region_id) REFERENCES region");
+        installRules(RULES);
+        base.getSource().execute("ALTER TABLE account DROP CONSTRAINT approval");
+        startNodes(relayCount);
     }
 
     void installRules(String rules) {

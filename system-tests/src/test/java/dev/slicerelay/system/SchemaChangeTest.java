@@ -44,7 +44,7 @@ final class SchemaChangeTest {
 
     @Test
     void followsConstraintAndTableChanges() {
-        fixture.startCluster(RULES, 1);
+        fixture.startClusterWithApprovedRegion(1);
         fixture.stopOfflineOffices();
         fixture.applyChanges(
                 "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region",

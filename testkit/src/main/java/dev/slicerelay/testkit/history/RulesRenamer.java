@@ -37,7 +37,9 @@ final class RulesRenamer {
         JsonNode oldTables = document.path("tables");
         ObjectNode newTables = document.putObject("tables");
         oldTables.forEachEntry((oldName, options) -> {
-            renameColumns(options, "exclude_columns", renameTable(oldName));
+            Stream.of("exclude_columns", "include_columns")
+                    .filter(options::has)
+                    .forEach(key -> renameColumns(options, key, renameTable(oldName)));
             newTables.set(renameTable(oldName), options);
         });
         return document.toString();

@@ -8,6 +8,8 @@ import dev.slicerelay.testkit.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.snakeyaml.engine.v2.api.LoadSettings;
 /** A rules file, resolved against the source's catalog into SQL fragments. PostgreSQL evaluates every predicate. */
 public final class ResolvedRules {
     private static final String REFERENCES_QUERY = Queries.loadResource(ResolvedRules.class, "read-references.sql");
+    private static final String GENERATED_INPUTS_QUERY =
+            Queries.loadResource(ResolvedRules.class, "read-generated-inputs.sql");
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     private final List<Relation> catalog;
@@ -27,6 +31,7 @@ public final class ResolvedRules {
     private final List<RootRule> rootRules = new ArrayList<>();
     private final List<JoinEdge> selectingEdges = new ArrayList<>();
     private final Map<Relation, List<String>> replicatedColumns = new LinkedHashMap<>();
+    private final Map<Relation, Set<String>> excludedColumns = new LinkedHashMap<>();
     private final String officeQuery;
 
     /**
@@ -41,13 +46,31 @@ public final class ResolvedRules {
         Relation offices = findRelation(document.path("offices").asText());
         officeQuery = "SELECT "
                 + Queries.quoteIdentifier(offices.keyColumnNames().getFirst()) + " AS id FROM " + offices.sqlName();
-        document.path("rules").forEach(this::addRule);
         for (Map.Entry<String, JsonNode> table : document.path("tables").properties()) {
-            Relation relation = findRelation(table.getKey());
-            replicatedColumns
-                    .getOrDefault(relation, new ArrayList<>())
-                    .removeAll(findColumns(relation, table.getValue().path("exclude_columns")));
+            applyExclusions(connection, findRelation(table.getKey()), table.getValue());
         }
+        document.path("rules").forEach(this::addRule);
+        replicatedColumns.forEach(
+                (relation, columns) -> columns.removeAll(excludedColumns.getOrDefault(relation, Set.of())));
+    }
+
+    private void applyExclusions(Connection connection, Relation relation, JsonNode options) throws SQLException {
+        Set<String> excluded = new HashSet<>(findColumns(relation, options.path("exclude_columns")));
+        Queries.forEachRow(connection, GENERATED_INPUTS_QUERY, result -> {
+            if (result.getLong("attrelid") == relation.oid()
+                    && !Collections.disjoint(excluded, Queries.getStringList(result, "input_names"))) {
+                excluded.add(result.getString("attname"));
+            }
+        });
+        if (options.has("include_columns")) {
+            excluded.addAll(relation.columnNames());
+            excluded.removeAll(findColumns(relation, options.path("include_columns")));
+        }
+        excludedColumns.put(relation, excluded);
+        referencingColumns
+                .entrySet()
+                .removeIf(key -> (key.getKey().to().equals(relation) && options.has("exclude"))
+                        || (key.getKey().from().equals(relation) && !Collections.disjoint(excluded, key.getValue())));
     }
 
     public static JsonNode parseYaml(String text) {
@@ -77,7 +100,7 @@ public final class ResolvedRules {
         return selectingEdges;
     }
 
-    /** Returns every foreign key, from child to parent. */
+    /** Returns every followed foreign key, from child to parent. */
     Set<JoinEdge> getReferenceEdges() {
         return referencingColumns.keySet();
     }

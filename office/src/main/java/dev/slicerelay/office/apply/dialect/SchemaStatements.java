@@ -27,8 +27,8 @@ public abstract class SchemaStatements {
     /** Creates a table with its primary key. Other columns are nullable, because the source has checked them. */
     public abstract void createTable(Table table) throws SQLException;
 
-    /** Returns whether {@code table} is the captured table with the object id {@code sourceTableId}, not a copy of it. */
-    public boolean isSourceTable(TableName table, long sourceTableId) throws SQLException {
+    /** Returns whether {@code table} is a captured table of the source with {@code catalogId}, not a copy of one. */
+    public boolean isSourceTable(TableName table, long catalogId) throws SQLException {
         return false;
     }
 

@@ -107,7 +107,7 @@ public final class SchemaMapping {
             return null;
         }
         if (previous == null) {
-            requireAdoptable(table, local);
+            requireAdoptable(local);
         }
         Table known = previous == null ? table : previous;
         Map<Column, Column> previousColumns = matchElements(
@@ -124,8 +124,8 @@ public final class SchemaMapping {
     }
 
     /** Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. */
-    private void requireAdoptable(Table table, LocalTable local) throws SQLException {
-        if (dialect.getSchemaStatements().isSourceTable(local.name(), table.id())) {
+    private void requireAdoptable(LocalTable local) throws SQLException {
+        if (dialect.getSchemaStatements().isSourceTable(local.name(), schema.catalogId())) {
             throw new OfficeDatabaseException("the office database is the source itself, and a delivery would delete"
                     + " other offices' rows from table " + local.name() + "; give the office its own database");
         }

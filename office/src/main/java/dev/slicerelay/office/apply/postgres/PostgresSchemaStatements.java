@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -38,12 +39,11 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public boolean isSourceTable(TableName table, long sourceTableId) throws SQLException {
+    public boolean isSourceTable(TableName table, long catalogId) throws SQLException {
         return session.hasRows(
-                "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgrelid::bigint = ?"
-                        + " AND starts_with(tgname, 'slicerelay_capture_')",
-                table.toSql(),
-                sourceTableId);
+                        "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND starts_with(tgname, 'slicerelay_capture_')",
+                        table.toSql())
+                && CatalogIds.readCatalogId(session.getConnection()) == catalogId;
     }
 
     @Override

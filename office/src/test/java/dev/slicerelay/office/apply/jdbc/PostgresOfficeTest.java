@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
@@ -58,8 +60,13 @@ class PostgresOfficeTest {
                 "CREATE TABLE stock (id integer PRIMARY KEY)",
                 "INSERT INTO stock VALUES (1), (2)",
                 "CREATE TRIGGER slicerelay_capture_1 BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()");
-        String tableId = office.queryRows("SELECT 'stock'::regclass::oid").getFirst();
-        office.setSchema(TestSchemas.parseSchema("stock#" + tableId + ": id integer"));
+        long catalogId = Hashing.addLong(
+                Long.parseLong(office.queryRows("SELECT system_identifier FROM pg_control_system()")
+                        .getFirst()),
+                Long.parseLong(office.queryRows("SELECT oid FROM pg_database WHERE datname = current_database()")
+                        .getFirst()));
+        office.setSchema(new Schema(
+                catalogId, TestSchemas.parseSchema("stock: id integer").tables(), List.of()));
 
         assertThatThrownBy(() -> office.reconcileRows("stock|1")).hasMessageContaining("is the source itself");
         assertThatThrownBy(() -> office.deliverChanges("-stock|2")).hasMessageContaining("is the source itself");

@@ -1,0 +1,182 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.rules.Bindings.Attribute;
+import dev.slicerelay.rules.Bindings.BoundExclusion;
+import dev.slicerelay.rules.Identities.TableColumn;
+import dev.slicerelay.rules.RulesFile.Exclusion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Resolves the entries under {@code tables}. An exclusion fails closed: it covers every column that has had its name
+ * since init and every column that is generated from one. Where a replacement or a rename could have moved a column out
+ * of the list, compilation fails.
+ */
+final class ExclusionResolver {
+    private final NameResolver resolver;
+    private final Identities identities;
+    private final ExcludedColumns excluded = new ExcludedColumns();
+    private final List<FormerExclusion> formerExclusions = new ArrayList<>();
+
+    /** A column that {@code name} covered before this init. */
+    private record FormerExclusion(Name tableName, Name name, TableColumn target, BoundExclusion binding) {}
+
+    ExclusionResolver(NameResolver resolver, Identities identities) {
+        this.resolver = resolver;
+        this.identities = identities;
+    }
+
+    ExcludedColumns resolveExclusions(List<Exclusion> exclusions) {
+        for (Exclusion exclusion : exclusions) {
+            Name tableName = exclusion.table();
+            switch (exclusion.kind()) {
+                case EXCLUDE ->
+                    resolver.resolveUnlessDropped(tableName).ifPresent(table -> {
+                        requireBaseTable(exclusion);
+                        excluded.addTable(table, tableName.line());
+                    });
+                case EXCLUDE_COLUMNS -> {
+                    SourceTable table = requireBaseTable(exclusion);
+                    exclusion.columns().forEach(name -> excludeColumn(tableName, table, name));
+                }
+                case INCLUDE_COLUMNS -> excludeOtherColumns(exclusion, requireBaseTable(exclusion));
+            }
+        }
+        return excluded;
+    }
+
+    /** Refuses a file under which offices would receive a column that the same entry covered until it was renamed. */
+    void requireRenamedColumnsExcluded(Predicate<SourceTable> isReplicated) {
+        for (FormerExclusion former : formerExclusions) {
+            SourceTable table = former.target.table();
+            SourceColumn column = former.target.column();
+            if (excluded.containsColumn(table, column.id())) {
+                continue;
+            }
+            if (table.id() == resolver.resolveTable(former.tableName).id()) {
+                throw new RulesException(
+                        former.name.line(),
+                        "the excluded column \"" + former.name.text() + "\" of table " + table.getDisplayName()
+                                + " was copied or renamed to \"" + column.name()
+                                + "\"; add that name to exclude_columns");
+            }
+            if (isReplicated.test(table)) {
+                throw new RulesException(
+                        former.tableName.line(),
+                        "table \"" + former.tableName.text() + "\" has excluded columns and was renamed to "
+                                + table.getDisplayName() + ", so they must be listed under that name; "
+                                + NameResolver.RERUN_INIT);
+            }
+            addAttribute(former.binding, former.target);
+        }
+    }
+
+    private SourceTable requireBaseTable(Exclusion exclusion) {
+        SourceTable table = resolver.resolveTable(exclusion.table());
+        if (table.isViewOrPartition()) {
+            throw new RulesException(
+                    exclusion.table().line(),
+                    "table " + table.getDisplayName() + " is a view or a partition, so its "
+                            + exclusion.kind().getKey()
+                            + " would have no effect; name the base table or the partitioned table"
+                            + resolver.getRerunHint());
+        }
+        return table;
+    }
+
+    private void excludeOtherColumns(Exclusion exclusion, SourceTable table) {
+        Set<SourceColumn> included = exclusion.columns().stream()
+                .flatMap(name -> resolver.resolveUnlessDropped(exclusion.table(), name).stream())
+                .collect(Collectors.toSet());
+        table.columns().stream()
+                .filter(column -> !included.contains(column))
+                .forEach(column ->
+                        excluded.addColumn(table, column.id(), exclusion.table().line(), "add it to include_columns"));
+    }
+
+    private void excludeColumn(Name tableName, SourceTable table, Name name) {
+        Optional<BoundExclusion> previous = resolver.findPreviousBinding(tableName)
+                .map(binding -> binding.exclusions().get(name.text()));
+        List<TableColumn> previousTargets = previous.stream()
+                .flatMap(exclusion -> exclusion.attributes().stream())
+                .flatMap(attribute -> identities.findColumn(attribute).stream())
+                .toList();
+        BoundExclusion binding = BoundExclusion.createEmpty();
+        Set<TableColumn> targets = new LinkedHashSet<>();
+        if (resolver.followsBindings()
+                && previous.isPresent()
+                && resolver.findBinding(tableName, table).isPresent()) {
+            requireCounterparts(table, name, previous.get());
+            binding.names().addAll(previous.get().names());
+            targets.addAll(previousTargets);
+            table.findColumn(name).ifPresent(column -> binding.names().add(column.name()));
+        } else {
+            Optional<String> newName = previousTargets.stream()
+                    .filter(target -> target.table().id() == table.id())
+                    .map(target -> target.column().name())
+                    .findFirst();
+            binding.names()
+                    .add(table.findColumn(name)
+                            .orElseThrow(() -> resolver.createUnknownColumnError(table, name, newName))
+                            .name());
+            previousTargets.forEach(
+                    target -> formerExclusions.add(new FormerExclusion(tableName, name, target, binding)));
+        }
+        binding.names()
+                .forEach(text ->
+                        table.findColumn(text).ifPresent(column -> targets.add(new TableColumn(table, column))));
+        for (TableColumn target : List.copyOf(targets)) {
+            for (SourceColumn generated : target.table().listGeneratedColumns(target.column())) {
+                targets.add(new TableColumn(target.table(), generated));
+                excluded.addColumn(
+                        target.table(),
+                        generated.id(),
+                        name.line(),
+                        "it is generated from the excluded column "
+                                + target.column().name()
+                                + ", so list the columns to send under include_columns instead");
+            }
+        }
+        for (TableColumn target : targets) {
+            excluded.addColumn(target.table(), target.column().id(), name.line(), "remove it from exclude_columns");
+            addAttribute(binding, target);
+            if (target.table().id() == table.id()) {
+                binding.names().add(target.column().name());
+            }
+        }
+        resolver.getCurrentBinding(tableName).exclusions().put(name.text(), binding);
+    }
+
+    private void addAttribute(BoundExclusion binding, TableColumn target) {
+        binding.attributes().add(identities.getAttribute(target.table(), target.column()));
+        binding.attributes()
+                .sort(Comparator.comparingLong(Attribute::relationId).thenComparingInt(Attribute::number));
+    }
+
+    /** Fails if {@code table} has replaced another and may hold an excluded column of it under another name. */
+    private void requireCounterparts(SourceTable table, Name name, BoundExclusion exclusion) {
+        identities.findReplacedTable(table.id()).ifPresent(replaced -> {
+            // A dump does not show which column was renamed, so a restored table must have no new column.
+            boolean hasUnknownColumn = identities.isRestored()
+                    && table.columns().stream()
+                            .anyMatch(column -> replaced.findColumn(column.id()).isEmpty());
+            boolean lacksColumn = exclusion.attributes().stream()
+                    .filter(attribute -> attribute.relationId() == replaced.relationId())
+                    .anyMatch(attribute -> table.findColumn(replaced.getColumnId(attribute.number()))
+                            .isEmpty());
+            if (hasUnknownColumn || lacksColumn) {
+                throw new RulesException(
+                        name.line(),
+                        "table " + table.getDisplayName() + " was replaced or restored, and its excluded column \""
+                                + name.text() + "\" has no certain counterpart, so its exclude_columns may be stale;"
+                                + " complete the migration, or " + NameResolver.RERUN_INIT);
+            }
+        });
+    }
+}

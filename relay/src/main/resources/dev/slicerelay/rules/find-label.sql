@@ -1,0 +1,1 @@
+SELECT oid FROM pg_enum WHERE enumtypid = ?::regtype AND enumlabel = ?
