@@ -78,6 +78,8 @@ steps:
       UPDATE part SET size = ROW(revision, 'mm') WHERE random() < 0.5;
       ALTER TYPE lifecycle RENAME VALUE 'obsolete' TO 'draft';
       ALTER TYPE lifecycle RENAME VALUE 'swap' TO 'obsolete'
+  - name: drop the initial supplier table
+    sql: ALTER TABLE part DROP COLUMN IF EXISTS supplier_id; DROP TABLE IF EXISTS supplier
   - name: reference a new table
     sql: |
       CREATE TABLE supplier (id integer PRIMARY KEY, parent_id integer REFERENCES supplier, state lifecycle);
@@ -91,6 +93,8 @@ steps:
     rules: rules-by-inspector.yaml
   - name: drop and add a column with the same name
     sql: ALTER TABLE calibration DROP COLUMN result, ADD COLUMN result text DEFAULT 'unknown'
+  - name: select by work order
+    rules: rules.yaml
   - name: change only the case of a table name and a column name
     sql: |
       ALTER TABLE supplier RENAME TO "Supplier";
@@ -101,8 +105,6 @@ steps:
     sql: |
       ALTER TABLE component DROP CONSTRAINT component_pkey, ADD COLUMN id serial PRIMARY KEY,
           ADD CONSTRAINT component_pair UNIQUE (assembly_id, part_id)
-  - name: select by work order
-    rules: rules.yaml
   - name: write with all triggers disabled
     sql: |
       ALTER TABLE work_order DISABLE TRIGGER ALL;

@@ -127,3 +127,7 @@ BEGIN
     RETURN NULL;
 END $$;
 CREATE TRIGGER "!discard" AFTER INSERT ON inspection FOR EACH ROW WHEN (NEW.id % 7 = 0) EXECUTE FUNCTION discard_inspection();
+
+-- Init must reach this table, so that offices receive the one that a step creates under its name.
+CREATE TABLE supplier (id integer PRIMARY KEY);
+ALTER TABLE part ADD COLUMN supplier_id integer REFERENCES supplier;

@@ -136,6 +136,8 @@ steps:
     sql: ALTER TABLE shipment DROP CONSTRAINT shipment_sailing
   - name: drop a partition
     sql: DROP TABLE scan_2008
+  - name: restore the foreign key
+    sql: ALTER TABLE shipment ADD CONSTRAINT shipment_sailing FOREIGN KEY (sails_on) REFERENCES sailing
   - name: replace a table with a copy
     sql: |
       LOCK exchange_rate;
@@ -144,8 +146,13 @@ steps:
       DROP TABLE exchange_rate;
       ALTER TABLE exchange_rate_new RENAME TO exchange_rate
     rules: rules.yaml
-  - name: restore the foreign key
-    sql: ALTER TABLE shipment ADD CONSTRAINT shipment_sailing FOREIGN KEY (sails_on) REFERENCES sailing
+  - name: swap a table with its copy
+    sql: |
+      ALTER TABLE exchange_rate RENAME TO exchange_rate_old;
+      CREATE TABLE exchange_rate (LIKE exchange_rate_old INCLUDING ALL);
+      INSERT INTO exchange_rate SELECT currency, valid_from, rate / 2 FROM exchange_rate_old
+  - name: drop the swapped table
+    sql: DROP TABLE exchange_rate_old
   - name: rename a primary key column
     sql: ALTER TABLE terminal RENAME id TO terminal_number
   - name: truncate with CASCADE and reload

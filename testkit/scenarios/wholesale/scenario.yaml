@@ -91,6 +91,10 @@ transactions:
 # The steps end on the original schema and rules, so they can repeat.
 repeat_steps: true
 steps:
+  - name: drop a referenced table
+    sql: |
+      ALTER TABLE product DROP COLUMN brand_id;
+      DROP TABLE brand;
   - name: add a column, a table and a foreign key
     sql: |
       CREATE TABLE brand (id integer PRIMARY KEY, name text);
@@ -116,8 +120,7 @@ steps:
       CREATE TABLE sale_line_extra (LIKE sale_line);
       INSERT INTO sale_line_extra SELECT id, 10, pick_code(), 1 FROM sale LIMIT 30 FOR SHARE;
       ALTER TABLE sale_line ATTACH PARTITION sale_line_extra FOR VALUES FROM (10) TO (20);
-  - name: drop the additions
+  - name: drop the partition
     sql: |
       ALTER TABLE sale_line DETACH PARTITION sale_line_extra;
-      ALTER TABLE product DROP COLUMN brand_id;
-      DROP TABLE sale_line_extra, brand;
+      DROP TABLE sale_line_extra;

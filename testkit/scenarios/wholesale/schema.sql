@@ -74,3 +74,7 @@ CREATE FUNCTION pick_customer() RETURNS uuid LANGUAGE sql AS 'SELECT id FROM cus
 CREATE FUNCTION pick_sale() RETURNS bigint LANGUAGE sql AS 'SELECT id FROM sale ORDER BY random() LIMIT 1';
 CREATE FUNCTION pick_product() RETURNS bigint LANGUAGE sql AS 'SELECT id FROM product ORDER BY random() LIMIT 1';
 CREATE FUNCTION pick_code() RETURNS text LANGUAGE sql AS 'SELECT code FROM product ORDER BY random() LIMIT 1';
+
+-- Init must reach this table, so that offices receive the one that a step creates under its name.
+CREATE TABLE brand (id integer PRIMARY KEY);
+ALTER TABLE product ADD COLUMN brand_id integer REFERENCES brand;
