@@ -5,17 +5,26 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** The file operations that relays and offices share. */
 public final class FileOperations {
+    private static volatile Consumer<Path> syncListener = _ -> {};
+
     private FileOperations() {}
+
+    /** Sets the observer of every sync, with which tests model a power loss. */
+    public static void setSyncListener(Consumer<Path> listener) {
+        syncListener = listener;
+    }
 
     /** Opens a new file for reading and writing, which disappears when it is closed or the process ends. */
     public static FileChannel openTemporaryFile(Path directory, String prefix, String suffix) throws IOException {
@@ -31,6 +40,13 @@ public final class FileOperations {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+        syncListener.accept(path);
+    }
+
+    /** Makes the content of {@code file}, which is open at {@code path}, durable. An interrupt does not close it. */
+    public static void syncFile(Path path, RandomAccessFile file) throws IOException {
+        file.getFD().sync();
+        syncListener.accept(path);
     }
 
     /** Creates or replaces {@code file} atomically and durably. On POSIX systems only its owner can read it. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -117,7 +118,7 @@ final class PageSnapshot {
                 nextFrame = frame + 1;
             }
             file.write(run.getArray(), 0, run.size());
-            file.getFD().sync();
+            FileOperations.syncFile(path, file);
         }
         return new PageTable(locations);
     }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.testkit.PowerLossDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,12 +21,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +78,40 @@ class MirrorDamageTest {
             }
         }
         assertThat(outcomes).containsExactlyInAnyOrder("refused", "exact", "failed read");
+    }
+
+    @Test
+    void powerLossKeepsTheLastCompletedCheckpoint(@TempDir Path parent) {
+        Path store = parent.resolve("store");
+        PowerLossDisk disk = new PowerLossDisk(store, parent.resolve("links"));
+        Map<Path, Position> images = new LinkedHashMap<>();
+        AtomicReference<Position> completed = new AtomicReference<>(Position.NONE);
+        Runnable loseWrites =
+                () -> images.put(disk.writeImage(parent.resolve("image-" + images.size()), random), completed.get());
+        FileOperations.setSyncListener(path -> {
+            loseWrites.run();
+            disk.recordSync(path);
+        });
+        try (Mirror mirror = Mirror.create(store, definition)) {
+            database.loadInto(mirror);
+            commitNext(mirror);
+            for (int round = 0; round < 4; round++) {
+                runTransaction(mirror);
+                checkpointedRows.put(mirror.getPosition(), database.copyRows());
+                completed.set(mirror.startCheckpoint().join());
+                loseWrites.run();
+            }
+        } finally {
+            FileOperations.setSyncListener(_ -> {});
+        }
+        images.values().removeIf(Position.NONE::equals);
+        images.forEach((image, position) -> {
+            try (Mirror mirror = Mirror.open(image, definition).orElseThrow()) {
+                assertThat(mirror.getPosition().horizon()).isGreaterThanOrEqualTo(position.horizon());
+                Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(mirror.getPosition()));
+                new MirrorChecker(mirror, rows).checkCommit(commitNext(mirror), rows);
+            }
+        });
     }
 
     private void damageFile(Path file) throws IOException {
