@@ -41,6 +41,12 @@ final class OfficeCommand implements Callable<Integer> {
     private String database;
 
     @Option(
+            names = "--adopt",
+            description =
+                    "Take over tables that already have rows, or a database of another installation. Rows outside the slice are deleted.")
+    private boolean adopt;
+
+    @Option(
             names = "--spool-dir",
             paramLabel = "DIR",
             description =
@@ -60,6 +66,7 @@ final class OfficeCommand implements Callable<Integer> {
                 .relays(relays)
                 .tokenFile(tokenFile)
                 .database(database)
+                .adopt(adopt)
                 .spoolDirectory(spoolDirectory)
                 .deliveryLog(deliveryLog);
         try (HeapLimiter _ = new HeapLimiter();

@@ -50,6 +50,7 @@ public final class Office implements AutoCloseable {
 
     private final List<Endpoint> relays;
     private final String databaseTarget;
+    private final boolean adopt;
     private final Path spoolDirectory;
     private final TokenFile tokenFile;
     private final @Nullable DeliveryLog deliveryLog;
@@ -63,6 +64,7 @@ public final class Office implements AutoCloseable {
         this.tokenFile = tokenFile;
         relays = builder.relays;
         databaseTarget = builder.database;
+        adopt = builder.adopt;
         spoolDirectory = builder.getSpoolDirectory();
         listeners = new ArrayList<>(builder.listeners);
         Optional<OfficeDatabase> database =
@@ -154,8 +156,8 @@ public final class Office implements AutoCloseable {
     private Optional<OfficeDatabase> openDatabase() {
         Token token = tokenFile.getToken();
         try {
-            return Optional.of(
-                    OfficeDatabases.open(databaseTarget, token.officeId(), Long.toHexString(token.installationId())));
+            return Optional.of(OfficeDatabases.open(
+                    databaseTarget, token.officeId(), Long.toHexString(token.installationId()), adopt));
         } catch (OfficeDatabaseException e) {
             LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
             return Optional.empty();
@@ -205,6 +207,7 @@ public final class Office implements AutoCloseable {
         private final List<Consumer<AppliedDelivery>> listeners = new ArrayList<>();
         private List<Endpoint> relays = List.of();
         private String database = "";
+        private boolean adopt;
         private @Nullable OfficeDatabase customDatabase;
         private @Nullable Path tokenFile;
         private @Nullable Path deliveryLog;
@@ -233,6 +236,12 @@ public final class Office implements AutoCloseable {
         /** Sets another implementation of the office database, which the office closes when it stops. */
         public Builder database(OfficeDatabase implementation) {
             customDatabase = implementation;
+            return this;
+        }
+
+        /** Lets the office overwrite and delete rows that it did not deliver, or that another installation did. The default is false. */
+        public Builder adopt(boolean allowed) {
+            adopt = allowed;
             return this;
         }
 

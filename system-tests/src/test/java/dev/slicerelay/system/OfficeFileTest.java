@@ -1,6 +1,7 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
@@ -14,6 +15,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An office's SQLite file is restored from a backup, or copied to another office. */
 class OfficeFileTest {
@@ -58,6 +61,46 @@ class OfficeFileTest {
         fixture.commitSql("UPDATE customer SET branch_id = 1");
 
         fixture.awaitExactSlices();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void existingRowsAreReplacedOnlyWithAdopt(DatabaseKind kind) {
+        fixture.allowWarning("--adopt");
+        ShopSchema.install(fixture);
+        cluster.startRelay();
+        Database database = cluster.createOfficeDatabase("1", kind);
+        database.execute("CREATE TABLE branch (id integer PRIMARY KEY, name text)");
+        database.execute("INSERT INTO branch VALUES (77, 'Local')");
+
+        assertThat(cluster.startOffice("1", database, cluster.getRelayAddresses())
+                        .awaitExit())
+                .isEqualTo(2);
+        assertThat(database.queryLong("SELECT id FROM branch")).isEqualTo(77);
+        assertThatThrownBy(() -> database.execute("SELECT 1 FROM _slicerelay_state"))
+                .hasMessageFindingMatch("no such table|does not exist");
+
+        cluster.startOffice("1", database, cluster.getRelayAddresses(), "--adopt");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void officeExitsWhenItsWalIsDeletedAndRecoversOnRestart() throws IOException {
+        fixture.allowWarning("its content is saved as");
+        ShopSchema.install(fixture);
+        cluster.startRelay();
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+
+        Files.delete(Path.of(office.getDatabase().getTarget() + "-wal"));
+        Files.delete(Path.of(office.getDatabase().getTarget() + "-shm"));
+        office.getDatabase().execute("CREATE TABLE sale AS SELECT 7 AS id");
+        fixture.commitSql("UPDATE customer SET branch_id = 1");
+        assertThat(office.awaitExit()).isEqualTo(1);
+
+        office.start();
+        fixture.awaitExactSlices();
+        assertThat(office.getDatabase().queryLong("SELECT id FROM sale")).isEqualTo(7);
     }
 
     @Test

@@ -102,6 +102,10 @@ public final class LocalCatalog {
                 .toList();
     }
 
+    public boolean isEmpty() {
+        return tables.isEmpty();
+    }
+
     public boolean isSameTable(TableName first, TableName second) {
         return tableOrder.compare(first, second) == 0;
     }

@@ -33,6 +33,10 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private long exceptionVersion;
     private String deliveryError = "";
     private boolean closed;
+    private boolean requiresEmptyTables;
+    /** Whether the database must stay unchanged until its tables are checked against a schema. */
+    private boolean isWriterDeferred;
+
     private @Nullable FatalDatabaseException fatalFailure;
 
     @FunctionalInterface
@@ -46,8 +50,25 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         this.sourceId = sourceId;
     }
 
+    /** Must precede every other call. */
+    void forbidAdoption() {
+        AdoptionCheck.Content content = AdoptionCheck.checkInstallation(backend, officeId, sourceId);
+        requiresEmptyTables = content != AdoptionCheck.Content.DELIVERED;
+        isWriterDeferred = content == AdoptionCheck.Content.UNDELIVERED;
+    }
+
+    private void checkAdoption(Schema schema) {
+        if (requiresEmptyTables && getSchema() == null) {
+            AdoptionCheck.requireEmptyTables(backend, schema);
+            isWriterDeferred = false;
+        }
+    }
+
     @Override
     public OfficeReport getReport() {
+        if (isWriterDeferred) {
+            return new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, deliveryError);
+        }
         return callWriter(current -> {
             current.pollExternalWrites();
             return new OfficeReport(
@@ -65,7 +86,10 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
 
     @Override
     public @Nullable Schema getSchema() {
-        return callWriter(current -> Optional.ofNullable(current.getSchema())).orElse(null);
+        return isWriterDeferred
+                ? null
+                : callWriter(current -> Optional.ofNullable(current.getSchema()))
+                        .orElse(null);
     }
 
     @Override
@@ -76,6 +100,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             Iterable<Message.Chunk> chunks,
             long expectedRowCount) {
         try {
+            checkAdoption(schema);
             deliveryError = callWriter(current -> {
                 if (!current.getPosition().equals(from)) {
                     throw new OfficeDatabaseException(
@@ -97,7 +122,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
 
     @Override
     public boolean retryExceptions() {
-        return callWriter(DatabaseWriter::retryExceptions);
+        return !isWriterDeferred && callWriter(DatabaseWriter::retryExceptions);
     }
 
     @Override
@@ -107,11 +132,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
 
     @Override
     public ExceptionPage readExceptions(long cursor, int limit) {
-        return callWriter(current -> current.readExceptions(cursor, limit));
+        return isWriterDeferred
+                ? new ExceptionPage(List.of(), cursor, true)
+                : callWriter(current -> current.readExceptions(cursor, limit));
     }
 
     @Override
     public Inspection openInspection(Schema schema) {
+        checkAdoption(schema);
         SnapshotInspection inspection = callWriter(current -> {
             current.pollExternalWrites();
             return new SnapshotInspection(backend, current.getSchema(), schema, drift);

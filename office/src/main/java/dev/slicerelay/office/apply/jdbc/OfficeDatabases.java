@@ -12,17 +12,25 @@ import java.nio.file.Path;
 public final class OfficeDatabases {
     private OfficeDatabases() {}
 
+    /** Opens or creates the database of an office, and refuses to take over rows that its source did not deliver. */
+    public static OfficeDatabase open(String target, String officeId, String sourceId) {
+        return open(target, officeId, sourceId, false);
+    }
+
     /**
-     * Opens or creates the database of an office. If it was filled from a source with another {@code sourceId}, its
-     * position is reset, so that the relay reconciles its rows.
+     * Opens or creates the database of an office.
      *
      * @param target a SQLite file or a PostgreSQL URL
-     * @throws ConfigurationException if the database belongs to another office, is in use, or has a newer format
+     * @param adopt whether rows that predate the first delivery, or came from another {@code sourceId}, may be reconciled
+     * @throws ConfigurationException if the database belongs to another office or installation, is in use, or has a newer format
      * @throws OfficeDatabaseException if a later attempt may succeed
      */
-    public static OfficeDatabase open(String target, String officeId, String sourceId) {
-        OfficeDatabase database = new JdbcOfficeDatabase(createBackend(target), officeId, sourceId);
+    public static OfficeDatabase open(String target, String officeId, String sourceId, boolean adopt) {
+        JdbcOfficeDatabase database = new JdbcOfficeDatabase(createBackend(target), officeId, sourceId);
         try {
+            if (!adopt) {
+                database.forbidAdoption();
+            }
             database.getReport();
             return database;
         } catch (RuntimeException e) {

@@ -35,17 +35,12 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection(
-                    permit,
-                    "SELECT pg_advisory_lock(" + LOCK_KEY
-                            + "); SET slicerelay.applying = on; LISTEN _slicerelay_write");
+            return openConnection(permit, "SELECT pg_advisory_lock(" + LOCK_KEY + "); SET slicerelay.applying = on");
         } catch (SQLException e) {
             if (TableLocks.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
             }
-            if (CONFIGURATION_ERRORS.contains(String.valueOf(e.getSQLState()))) {
-                throw new ConfigurationException("cannot open office database " + url + ": " + e.getMessage(), e);
-            }
+
             throw e;
         }
     }
@@ -62,6 +57,17 @@ public final class PostgresBackend implements Backend {
         return permit;
     }
 
+    private SqlSession openSession(Properties properties) throws SQLException {
+        try {
+            return new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));
+        } catch (SQLException e) {
+            if (CONFIGURATION_ERRORS.contains(String.valueOf(e.getSQLState()))) {
+                throw new ConfigurationException("cannot open office database " + url + ": " + e.getMessage(), e);
+            }
+            throw e;
+        }
+    }
+
     private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {
         Properties properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay office");
@@ -70,7 +76,7 @@ public final class PostgresBackend implements Backend {
         KeepAliveSocketFactory.configureDriver(properties);
         properties.setProperty("preferQueryMode", "extended");
         properties.setProperty("prepareThreshold", "1");
-        SqlSession session = new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));
+        SqlSession session = openSession(properties);
         try {
             QueryExecutor executor =
                     session.getConnection().unwrap(BaseConnection.class).getQueryExecutor();

@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.PGNotification;
-import org.postgresql.core.BaseConnection;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -39,13 +37,14 @@ final class PostgresDialect implements Dialect {
 
     private final SqlSession session;
     private final PostgresRowStatements rowStatements;
-    private boolean committedSincePoll;
+    private final LocalWrites localWrites;
 
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
     PostgresDialect(SqlSession session, Surrogates surrogates, LoadPermit permit) {
         this.session = session;
+        localWrites = new LocalWrites(session);
         rowStatements = new PostgresRowStatements(this, new PostgresValueCodec(surrogates), permit);
     }
 
@@ -106,14 +105,9 @@ final class PostgresDialect implements Dialect {
         return true;
     }
 
-    /** The driver's poll blocks for a millisecond. That is needless after a commit, whose reply carries the notifications. */
     @Override
     public boolean pollExternalWrites() throws SQLException {
-        BaseConnection connection = session.getConnection().unwrap(BaseConnection.class);
-        PGNotification[] notifications =
-                committedSincePoll ? connection.getQueryExecutor().getNotifications() : connection.getNotifications();
-        committedSincePoll = false;
-        return notifications.length > 0;
+        return localWrites.pollWrites();
     }
 
     @Override
@@ -201,7 +195,7 @@ final class PostgresDialect implements Dialect {
     public void commitTransaction() throws SQLException {
         rowStatements.endTransaction();
         session.getConnection().commit();
-        committedSincePoll = true;
+        localWrites.recordCommit();
     }
 
     @Override

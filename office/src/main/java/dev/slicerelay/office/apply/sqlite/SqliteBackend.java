@@ -98,21 +98,23 @@ public final class SqliteBackend implements Backend {
             writtenFile.requireUnchanged();
         }
         writtenFile = null;
+        SqlSession session = openSession(
+                "PRAGMA page_size = " + PAGE_BYTES,
+                "PRAGMA journal_mode = WAL",
+                "PRAGMA synchronous = FULL",
+                "PRAGMA fullfsync = ON",
+                "PRAGMA foreign_keys = ON",
+                "PRAGMA wal_autocheckpoint = 0",
+                "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
+                "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
+        writtenFile = FileIdentity.readIdentity(file);
+        return new SqliteDialect(session, surrogates, permit, file);
+    }
+
+    private SqlSession openSession(String... setupStatements) throws SQLException {
         deleteObsoleteWalIndex();
-        String location = file.toUri().toString();
         try {
-            SqlSession session = SqliteSessions.openSession(
-                    location,
-                    "PRAGMA page_size = " + PAGE_BYTES,
-                    "PRAGMA journal_mode = WAL",
-                    "PRAGMA synchronous = FULL",
-                    "PRAGMA fullfsync = ON",
-                    "PRAGMA foreign_keys = ON",
-                    "PRAGMA wal_autocheckpoint = 0",
-                    "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
-                    "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
-            writtenFile = FileIdentity.readIdentity(file);
-            return new SqliteDialect(session, surrogates, permit, file);
+            return SqliteSessions.openSession(file.toUri().toString(), setupStatements);
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
@@ -134,14 +136,13 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        SqlSession session = SqliteSessions.openSession(
-                file.toUri().toString(), "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
+        SqlSession session = openSession("PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
         return new SqliteDialect(session, surrogates, new LoadPermit(), null);
     }
 
     @Override
     public void eraseRemovedValues() throws SQLException {
-        try (SqlSession session = SqliteSessions.openSession(file.toUri().toString(), "PRAGMA fullfsync = ON")) {
+        try (SqlSession session = openSession("PRAGMA fullfsync = ON")) {
             RemovedValueEraser.eraseValues(session);
         }
     }

@@ -199,7 +199,7 @@ class DeliveryTest extends OfficeTestBase {
         office.deliverChanges("+product|1|a|Apple|null");
         office.getDatabase().close();
 
-        try (OfficeDatabase reopened = OfficeDatabases.open(office.getTarget(), "A", "reinstalled")) {
+        try (OfficeDatabase reopened = OfficeDatabases.open(office.getTarget(), "A", "reinstalled", true)) {
             assertThat(reopened.getReport().position()).isEqualTo(Position.NONE);
             assertThat(reopened.getReport().rowCount()).isEqualTo(1);
         }

@@ -67,7 +67,7 @@ final class TestOffice implements AutoCloseable {
     TestOffice(Engine engine, String target) throws SQLException {
         this.engine = engine;
         this.target = target;
-        database = OfficeDatabases.open(target, "A", "source");
+        database = OfficeDatabases.open(target, "A", "source", true);
         application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
     }
 
@@ -94,7 +94,7 @@ final class TestOffice implements AutoCloseable {
 
     void restartOffice() {
         database.close();
-        database = OfficeDatabases.open(target, "A", "source");
+        database = OfficeDatabases.open(target, "A", "source", true);
     }
 
     void deliverChanges(String... changes) {

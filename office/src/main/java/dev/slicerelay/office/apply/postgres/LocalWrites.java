@@ -1,0 +1,45 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+
+/** The table in which a statement trigger records that another session has written a replicated table. */
+final class LocalWrites {
+    /** Frequent deliveries share one round trip for each such interval. */
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SqlSession session;
+    private boolean committedSincePoll;
+    private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
+
+    LocalWrites(SqlSession session) {
+        this.session = session;
+    }
+
+    /** Creates the table and the trigger function, unless both exist. */
+    private void installTable() throws SQLException {
+        if (session.hasRows(
+                "SELECT 1 WHERE to_regclass('_slicerelay_local_write') IS NULL OR to_regproc('_slicerelay_notify') IS NULL")) {
+            session.executeScript("postgres/notify-function");
+        }
+    }
+
+    void recordCommit() {
+        committedSincePoll = true;
+    }
+
+    /** Returns whether a local write has committed since the last call. No transaction may be open. */
+    boolean pollWrites() throws SQLException {
+        boolean isDue = !committedSincePoll || System.nanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS;
+        committedSincePoll = false;
+        if (!isDue) {
+            return false;
+        }
+        lastPollNanos = System.nanoTime();
+        installTable();
+        int rowCount = session.executeUpdate("DELETE FROM _slicerelay_local_write");
+        session.getConnection().commit();
+        return rowCount > 0;
+    }
+}
