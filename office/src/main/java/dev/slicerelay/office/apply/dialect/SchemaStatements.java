@@ -2,7 +2,9 @@ package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
@@ -56,6 +58,12 @@ public abstract class SchemaStatements {
 
     public abstract void retypeColumn(TableName table, Column column, String expression) throws SQLException;
 
+    /** Retypes a column, already named as {@code to}, that {@link #canConvert} rejects. Converts each value that has an equivalent. */
+    public abstract void convertColumn(TableName table, Column from, Column to) throws SQLException;
+
+    /** Lets the parent of a local {@code key} change its key. The result makes {@code key} reference the columns that it is given. */
+    public abstract SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException;
+
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
     public void exposeRows(List<TableName> tables) throws SQLException {}
 
@@ -81,7 +89,10 @@ public abstract class SchemaStatements {
         alterTable(table, "DROP COLUMN " + SqlText.quoteName(columnName));
     }
 
-    public void clearColumn(TableName table, String columnName) throws SQLException {
+    /** Sets a column to NULL. Like DROP COLUMN, it fires no trigger, and no CHECK constraint can refuse it. */
+    public abstract void clearColumn(TableName table, String columnName) throws SQLException;
+
+    protected final void updateToNull(TableName table, String columnName) throws SQLException {
         session.executeSql("UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL");
     }
 
@@ -97,7 +108,7 @@ public abstract class SchemaStatements {
         return getColumnType(column);
     }
 
-    public final void renameColumn(TableName table, String from, String to) throws SQLException {
+    public void renameColumn(TableName table, String from, String to) throws SQLException {
         alterTable(table, "RENAME COLUMN " + SqlText.quoteName(from) + " TO " + SqlText.quoteName(to));
     }
 

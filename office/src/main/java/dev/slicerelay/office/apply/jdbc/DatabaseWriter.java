@@ -51,7 +51,6 @@ final class DatabaseWriter implements AutoCloseable {
         storedSchema = stateTables.readSchema();
         local = LocalState.readState(dialect, stateTables);
         try {
-            local.pending().commitTransaction();
             dialect.commitTransaction();
         } catch (SQLException e) {
             local.pending().close();

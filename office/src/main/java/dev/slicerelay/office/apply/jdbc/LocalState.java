@@ -16,12 +16,13 @@ import java.util.List;
  * @param orphanTables the tables with entries in {@link OrphanTable}
  */
 record LocalState(Schema schema, PendingChanges pending, List<Integer> orphanTables) {
-    /** Reads the state in the open transaction. The caller must commit or close its {@code pending}. */
+    /** Reads the state in the open transaction. The caller must close its {@code pending}. */
     static LocalState readState(Dialect dialect, StateTables stateTables) throws SQLException {
         Schema schema = stateTables.readLocalSchema();
         PendingChanges pending = new PendingChanges(schema);
         try {
             stateTables.scanExceptions(change -> pending.putChange(change, PendingChanges.Phase.SAVED));
+            pending.commitTransaction();
             return new LocalState(schema, pending, new OrphanTable(dialect).readTables());
         } catch (SQLException | RuntimeException e) {
             pending.close();

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.migration;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
@@ -28,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaMapping {
     /** The expression of a column whose values the relay has to send. */
     static final String NO_VALUE = "NULL";
+
+    /**
+     * The expression of a retyped column whose values can only be converted one by one, which an inspection cannot do. It equals
+     * no value of the source, so the relay sends every row. Rows that it does not replace keep their converted values.
+     */
+    static final String UNKNOWN_VALUE = "'{_slicerelay_unknown}'";
 
     private final Dialect dialect;
     private final LocalCatalog catalog;
@@ -64,9 +71,7 @@ public final class SchemaMapping {
         /** Returns whether the migration discards stored rows or values that the new schema still replicates. */
         boolean discardsValues() {
             return reloaded
-                    || columns.stream()
-                            .anyMatch(column ->
-                                    column.retyped() && column.expression().equals(NO_VALUE));
+                    || columns.stream().anyMatch(column -> column.expression().equals(UNKNOWN_VALUE));
         }
 
         /** Returns whether the migration may change the table's name, columns or key. */
@@ -112,6 +117,25 @@ public final class SchemaMapping {
         Table known = previous == null ? table : previous;
         Map<Column, Column> previousColumns = matchElements(
                 known.columns(), table.columns(), sameCatalog && known.id() == table.id(), Column::id, Column::name);
+        TableMapping mapping = mapColumns(table, previous, local, previousColumns);
+        Column key = table.columns().get(table.keyColumns().getFirst());
+        Column previousKey = known.columns().get(known.keyColumns().getFirst());
+        if (mapping.reloaded()
+                && key.kind() == ValueKind.INTEGER
+                && previousKey.kind() == ValueKind.INTEGER
+                && key.name().equals(previousKey.name())) {
+            // A wider copy, whose values the office has not received, has taken the name of the key.
+            previousColumns.values().remove(previousKey);
+            previousColumns.put(key, previousKey);
+            return mapColumns(table, previous, local, previousColumns);
+        }
+        return mapping;
+    }
+
+    private TableMapping mapColumns(
+            Table table, @Nullable Table previous, LocalTable local, Map<Column, Column> previousColumns)
+            throws SQLException {
+        Table known = previous == null ? table : previous;
         List<ColumnMapping> columns = new ArrayList<>();
         for (Column column : table.columns()) {
             columns.add(mapColumn(local, previousColumns.get(column), column));
@@ -156,11 +180,14 @@ public final class SchemaMapping {
         }
         boolean convertible = statements.canConvert(local.name(), previous, column);
         return new ColumnMapping(
-                column, previous, convertible ? statements.formatConversion(previous.name(), column) : NO_VALUE, true);
+                column,
+                previous,
+                convertible ? statements.formatConversion(previous.name(), column) : UNKNOWN_VALUE,
+                true);
     }
 
     private boolean isValidKey(LocalTable local, List<ColumnMapping> key) throws SQLException {
-        return key.stream().noneMatch(column -> column.expression().equals(NO_VALUE))
+        return key.stream().map(ColumnMapping::expression).noneMatch(Set.of(NO_VALUE, UNKNOWN_VALUE)::contains)
                 && !dialect.getSession()
                         .hasRows("SELECT 1 FROM " + local.name().toSql() + " GROUP BY "
                                 + SqlText.joinEach(key, ", ", ColumnMapping::expression) + " HAVING count(*) > 1 OR "

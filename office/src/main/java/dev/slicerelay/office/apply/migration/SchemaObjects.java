@@ -59,6 +59,31 @@ final class SchemaObjects {
                 || table.indexes().stream().anyMatch(index -> index.name().startsWith(MARKER_PREFIX));
     }
 
+    /** Returns a unique index that {@link #dropObsoleteObjects} keeps for as long as a local foreign key needs it. */
+    static LocalIndex defineReferencedIndex(TableName table, List<String> columns) {
+        return new LocalIndex(formatName(INDEX_PREFIX, List.of(table, columns)), columns, true, false, false);
+    }
+
+    /** Drops the office's own unique indexes on {@code column}, which the migration creates again once the rows allow it. */
+    static void dropUniqueIndexes(Dialect dialect, TableName name, String column) throws SQLException {
+        LocalCatalog catalog = dialect.readCatalog();
+        LocalTable table = catalog.getTable(name);
+        for (LocalIndex index : table.indexes()) {
+            if (index.unique()
+                    && index.name().startsWith(INDEX_PREFIX)
+                    && table.findIndex(index.columns(), column) >= 0
+                    && !isReferenced(catalog, table, index)) {
+                dialect.getSession().executeSql(index.formatDropStatement(name));
+            }
+        }
+    }
+
+    private static boolean isReferenced(LocalCatalog catalog, LocalTable table, LocalIndex index) {
+        return index.unique()
+                && catalog.getForeignKeysTo(table.name()).stream()
+                        .anyMatch(key -> table.isSameSet(index.columns(), key.parentColumns()));
+    }
+
     /** Returns the tables that {@link #dropObsoleteObjects} alters, including both ends of each foreign key. */
     Set<TableName> listTablesWithObsoleteObjects(LocalCatalog catalog, List<LocalTable> tables) {
         Set<String> names = listObjectNames();
@@ -102,10 +127,7 @@ final class SchemaObjects {
         LocalCatalog catalog = dialect.readCatalog();
         for (LocalTable table : tables) {
             for (LocalIndex index : table.indexes()) {
-                boolean isReferenced = index.unique()
-                        && catalog.getForeignKeysTo(table.name()).stream()
-                                .anyMatch(key -> table.isSameSet(index.columns(), key.parentColumns()));
-                if (isObsolete(index, names) && !isReferenced) {
+                if (isObsolete(index, names) && !isReferenced(catalog, table, index)) {
                     dialect.getSession().executeSql(index.formatDropStatement(table.name()));
                 }
             }

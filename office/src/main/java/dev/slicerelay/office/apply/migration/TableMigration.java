@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
@@ -51,17 +52,21 @@ final class TableMigration {
         }
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
+        List<String> removedColumns = previous.columns().stream()
+                .filter(column -> local.findColumn(column.name()).isPresent()
+                        && mapping.columns().stream().noneMatch(kept -> column.equals(kept.previous())))
+                .map(Column::name)
+                .toList();
+        LocalReferences references = new LocalReferences(dialect, mapping);
+        references.detachKeys(removedColumns, replacesKey);
         if (replacesKey) {
             statements.dropPrimaryKey(name);
             for (String column : local.getPrimaryKey()) {
                 allowNulls(column, column);
             }
         }
-        for (Column column : previous.columns()) {
-            if (local.findColumn(column.name()).isPresent()
-                    && mapping.columns().stream().noneMatch(kept -> column.equals(kept.previous()))) {
-                removeColumn(column.name());
-            }
+        for (String column : removedColumns) {
+            removeColumn(column);
         }
         renameColumns();
         for (ColumnMapping column : mapping.columns()) {
@@ -70,17 +75,11 @@ final class TableMigration {
         if (replacesKey) {
             statements.addPrimaryKey(mapping.table());
         }
+        references.attachKeys();
         return unwrittenValues;
     }
 
     private void removeColumn(String column) throws SQLException {
-        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
-            if (local.findIndex(key.parentColumns(), column) >= 0) {
-                throw new OfficeDatabaseException(
-                        "column " + column + " of table " + name + " is no longer replicated, but table " + key.child()
-                                + " references it; drop that foreign key");
-            }
-        }
         SQLException error = dialect.runInSavepoint(() -> statements.dropColumn(name, column));
         if (error != null) {
             LOG.warn(
@@ -123,15 +122,25 @@ final class TableMigration {
             }
             return;
         }
-        boolean isCleared = columnMapping.expression().equals(SchemaMapping.NO_VALUE) && !mapping.reloaded();
-        if (isCleared || (previousColumn.notNull() && !column.notNull())) {
+        boolean isUnknown = columnMapping.expression().equals(SchemaMapping.UNKNOWN_VALUE);
+        if (previousColumn.notNull() && !column.notNull()) {
             allowNulls(previousColumn.name(), column.name());
         }
-        if (columnMapping.retyped()) {
-            statements.retypeColumn(
-                    name,
-                    column,
-                    isCleared ? SchemaMapping.NO_VALUE : statements.formatConversion(column.name(), column));
+        SqlAction retype = isUnknown
+                ? () -> statements.convertColumn(name, previousColumn, column)
+                : () -> statements.retypeColumn(name, column, statements.formatConversion(column.name(), column));
+        if (!columnMapping.retyped() || dialect.runInSavepoint(retype) == null) {
+            return;
+        }
+        // Outdated values may become equal, or have no equivalent in the new type.
+        SchemaObjects.dropUniqueIndexes(dialect, name, column.name());
+        if (!isUnknown) {
+            retype.run();
+            return;
+        }
+        allowNulls(previousColumn.name(), column.name());
+        if (dialect.runInSavepoint(retype) != null) {
+            statements.retypeColumn(name, column, SchemaMapping.NO_VALUE);
         }
     }
 

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
@@ -84,8 +87,13 @@ final class PostgresSchemaStatements extends SchemaStatements {
     /** Updating a row that this transaction has written queues its deferred checks, which would prevent further DDL. */
     @Override
     public void clearColumn(TableName table, String columnName) throws SQLException {
-        super.clearColumn(table, columnName);
-        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+        TableRewrite rewrite = new TableRewrite(dialect);
+        rewrite.runWithoutTriggers(
+                table,
+                () -> rewrite.runDespiteChecks(table, columnName, () -> {
+                    updateToNull(table, columnName);
+                    session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+                }));
     }
 
     @Override
@@ -113,6 +121,43 @@ final class PostgresSchemaStatements extends SchemaStatements {
         new TableRewrite(dialect).runAlteration(table, column.name(), () -> alterTable(table, action));
         // A prepared statement fails once its result type has changed.
         session.executeSql("DEALLOCATE ALL");
+    }
+
+    @Override
+    public void convertColumn(TableName table, Column from, Column to) throws SQLException {
+        session.executeSql(SqlText.loadResource("postgres/convert-function")
+                .replace("{intermediate}", selectIntermediateType(from, to))
+                .replace("{type}", to.sqlType()));
+        retypeColumn(table, to, "_slicerelay_convert(" + SqlText.quoteName(to.name()) + ")");
+        session.executeSql("DROP FUNCTION _slicerelay_convert");
+    }
+
+    /** Returns a type that {@code from} can be cast to, and that can be cast to {@code to}. */
+    private String selectIntermediateType(Column from, Column to) throws SQLException {
+        // The input function of an integer type rejects a fraction, which the cast from numeric rounds.
+        for (String type : List.of(to.kind() == ValueKind.INTEGER ? "numeric" : to.sqlType(), "integer")) {
+            String probe = "SELECT NULL::" + from.sqlType() + "::" + type + "::" + to.sqlType();
+            if (dialect.runInSavepoint(() -> session.executeSql(probe)) == null) {
+                return type;
+            }
+        }
+        return "text";
+    }
+
+    @Override
+    public SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException {
+        String options = session.queryList(
+                        SqlText.loadResource("postgres/foreign-key-options"),
+                        result -> result.getString(1),
+                        key.child().toSql(),
+                        key.name())
+                .getFirst();
+        dropForeignKey(key.child(), key.name());
+        return parentColumns -> alterTable(
+                key.child(),
+                "ADD CONSTRAINT " + SqlText.quoteName(key.name()) + " FOREIGN KEY ("
+                        + SqlText.quoteNames(key.childColumns()) + ") REFERENCES "
+                        + key.parent().toSql() + " (" + SqlText.quoteNames(parentColumns) + ")" + options);
     }
 
     @Override

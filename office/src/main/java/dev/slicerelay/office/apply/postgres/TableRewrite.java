@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.postgres;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.io.BufferedOutputStream;
@@ -26,6 +27,7 @@ import org.postgresql.copy.CopyManager;
  */
 final class TableRewrite {
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
+    private static final String CONSTRAINT_VIOLATION_CLASS = "23";
     private static final String TABLE_TREE = SqlText.loadResource("postgres/table-tree");
 
     private final Dialect dialect;
@@ -60,11 +62,17 @@ final class TableRewrite {
     }
 
     /** Runs {@code alteration} of {@code column}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
-    void runAlteration(TableName table, String column, SqlSession.SqlAction alteration) throws SQLException {
+    void runAlteration(TableName table, String column, SqlAction alteration) throws SQLException {
         String refusal = "a column type of table " + table + " cannot change until ";
         List<Leaf> previousLeaves = readLeaves(table);
+        SqlAction despiteChecks = () -> runDespiteChecks(table, column, alteration);
+        SqlAction withoutTriggers =
+                () -> runSuspended(despiteChecks, "postgres/column-triggers", table.toSql(), column);
         SQLException error = dialect.runInSavepoint(
-                () -> runSuspended(alteration, "postgres/column-triggers", table.toSql(), column));
+                () -> runSuspended(withoutTriggers, "postgres/column-views", table.toSql(), column));
+        if (error != null && String.valueOf(error.getSQLState()).startsWith(CONSTRAINT_VIOLATION_CLASS)) {
+            throw error;
+        }
         if (error != null) {
             // The driver's message includes the server's detail, which names the dependent object.
             throw new SQLException(refusal + "no local object prevents it: "
@@ -85,10 +93,23 @@ final class TableRewrite {
                 table.toSql())) {
             throw new SQLException(refusal + "the table is removed from its publications");
         }
-        SQLException error = dialect.runInSavepoint(
-                () -> runSuspended(() -> freezeRows(leaves), "postgres/suspended-objects", table.toSql()));
+        SQLException error = dialect.runInSavepoint(() -> runSuspended(
+                () -> runWithoutTriggers(table, () -> freezeRows(leaves)),
+                "postgres/suspended-objects",
+                table.toSql()));
         if (error != null) {
             throw new SQLException(refusal + "the office can reload the table: " + dialect.describeError(error));
+        }
+    }
+
+    void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
+        runSuspended(action, "postgres/enabled-triggers", table.toSql());
+    }
+
+    /** Runs {@code action}, which writes {@code column}. If a row violates a CHECK constraint, the column's become NOT VALID. */
+    void runDespiteChecks(TableName table, String column, SqlAction action) throws SQLException {
+        if (dialect.runInSavepoint(action) != null) {
+            runSuspended(action, "postgres/column-checks", table.toSql(), column);
         }
     }
 
@@ -101,7 +122,7 @@ final class TableRewrite {
     }
 
     /** Runs {@code action} without the objects that the query in {@code resource} returns. */
-    private void runSuspended(SqlSession.SqlAction action, String resource, Object... parameters) throws SQLException {
+    private void runSuspended(SqlAction action, String resource, Object... parameters) throws SQLException {
         List<SuspendedObject> objects = session.queryList(
                 TABLE_TREE + SqlText.loadResource(resource),
                 result -> new SuspendedObject(result.getString(1), result.getString(2)),
@@ -110,7 +131,7 @@ final class TableRewrite {
             session.executeSql(object.suspendSql());
         }
         action.run();
-        for (SuspendedObject object : objects) {
+        for (SuspendedObject object : objects.reversed()) {
             session.executeSql(object.restoreSql());
         }
     }

@@ -8,9 +8,12 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
@@ -53,8 +56,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean hasLocalObjects(TableName table) throws SQLException {
-        // SQLite records no dependencies, but a rename edits every object that names the table. It fails on any invalid
-        // view.
+        // SQLite records no dependencies, but a rename edits every object that names the table.
         TableName probe = new TableName("", SqlText.OWN_PREFIX + "probe");
         session.executeSql("SAVEPOINT probe");
         boolean hasObjects = dialect.runInSavepoint(() -> renameTable(table, probe)) != null
@@ -69,7 +71,26 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
-        alterTable(from, "RENAME TO " + to.toSql());
+        runDespiteInvalidObjects(() -> alterTable(from, "RENAME TO " + to.toSql()));
+    }
+
+    @Override
+    public void renameColumn(TableName table, String from, String to) throws SQLException {
+        runDespiteInvalidObjects(() -> super.renameColumn(table, from, to));
+    }
+
+    /** ALTER TABLE fails on any invalid view or trigger, even an unrelated one, unless the schema is writable. */
+    private void runDespiteInvalidObjects(SqlAction action) throws SQLException {
+        runWithPragma("writable_schema", action);
+    }
+
+    private void runWithPragma(String pragma, SqlAction action) throws SQLException {
+        session.executeSql("PRAGMA " + pragma + " = ON");
+        try {
+            action.run();
+        } finally {
+            session.executeSql("PRAGMA " + pragma + " = OFF");
+        }
     }
 
     @Override
@@ -81,7 +102,10 @@ final class SqliteSchemaStatements extends SchemaStatements {
     @Override
     public boolean canConvert(TableName table, Column from, Column to) {
         return switch (to.kind()) {
-            case TEXT, PADDED_TEXT -> from.kind() != ValueKind.BYTES;
+            case TEXT, PADDED_TEXT ->
+                from.kind() == ValueKind.INTEGER
+                        || from.kind() == ValueKind.DATE
+                        || !(from.kind().isLong() || from.kind() == ValueKind.BYTES);
             case NUMERIC -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.DECIMAL;
             case DECIMAL, INTEGER -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.BOOLEAN;
             default -> false;
@@ -113,6 +137,21 @@ final class SqliteSchemaStatements extends SchemaStatements {
                 name -> SqliteDialect.NAME_ORDER.compare(name, column.name()) == 0
                         ? expression
                         : SqlText.quoteName(name));
+    }
+
+    @Override
+    public void convertColumn(TableName table, Column from, Column to) throws SQLException {
+        retypeColumn(table, to, SqliteConversions.formatConversion(from, to));
+    }
+
+    /** Foreign keys are off during a migration, so only the definition has to change. */
+    @Override
+    public SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) {
+        return parentColumns -> {
+            SqliteTableDefinition definition = readDefinition(key.child());
+            definition.setReferencedColumns(Integer.parseInt(key.name()), parentColumns);
+            writeDefinitions(Map.of(key.child(), definition));
+        };
     }
 
     @Override
@@ -182,7 +221,17 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName) throws SQLException {
-        super.clearColumn(table, columnName);
+        List<Map.Entry<String, String>> triggers = session.queryList(
+                "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
+                result -> Map.entry(result.getString(1), result.getString(2)),
+                table.name());
+        for (Map.Entry<String, String> trigger : triggers) {
+            session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.getKey()));
+        }
+        runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName));
+        for (Map.Entry<String, String> trigger : triggers) {
+            session.executeSql(trigger.getValue());
+        }
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));
@@ -235,16 +284,14 @@ final class SqliteSchemaStatements extends SchemaStatements {
         List<String> columns =
                 session.queryList("SELECT name FROM pragma_table_info(?)", result -> result.getString(1), table.name());
         session.executeSql(definition.formatStatement(REBUILT_TABLE));
-        session.executeSql("INSERT OR ABORT INTO " + REBUILT_TABLE.toSql() + " (" + SqlText.quoteNames(columns)
-                + ") SELECT " + SqlText.joinEach(columns, ", ", expressionOf) + " FROM " + table.toSql());
+        runWithPragma(
+                "ignore_check_constraints",
+                () -> session.executeSql("INSERT OR ABORT INTO " + REBUILT_TABLE.toSql() + " ("
+                        + SqlText.quoteNames(columns) + ") SELECT " + SqlText.joinEach(columns, ", ", expressionOf)
+                        + " FROM " + table.toSql()));
         session.executeSql("DROP TABLE " + table.toSql());
         // The legacy rename does not fail on the views and triggers that name the table that was just dropped.
-        session.executeSql("PRAGMA legacy_alter_table = ON");
-        try {
-            renameTable(REBUILT_TABLE, table);
-        } finally {
-            session.executeSql("PRAGMA legacy_alter_table = OFF");
-        }
+        runWithPragma("legacy_alter_table", () -> alterTable(REBUILT_TABLE, "RENAME TO " + table.toSql()));
         for (String sql : indexesAndTriggers) {
             session.executeSql(sql);
         }

@@ -103,6 +103,23 @@ final class SqliteTableDefinition {
                 .toList();
     }
 
+    /** Sets the parent columns of a foreign key. Its id in {@code pragma_foreign_key_list} counts from the last one. */
+    void setReferencedColumns(int keyId, List<String> columnNames) {
+        int remainingCount = keyId;
+        for (List<String> tokens : elements.reversed()) {
+            for (int index = tokens.size() - 1; index >= 0; index--) {
+                if (toKeyword(tokens.get(index)).equals("REFERENCES") && remainingCount-- == 0) {
+                    List<String> rest = tokens.subList(index + 2, tokens.size());
+                    if (findKeyword(rest, "(") == 0) {
+                        rest.subList(0, findKeyword(rest, ")") + 1).clear();
+                    }
+                    rest.addAll(0, splitTokens(" (" + SqlText.quoteNames(columnNames) + ")"));
+                    return;
+                }
+            }
+        }
+    }
+
     void removePrimaryKey() {
         withoutRowid = false;
         for (List<String> tokens : elements) {

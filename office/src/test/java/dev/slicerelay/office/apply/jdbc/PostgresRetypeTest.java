@@ -164,14 +164,41 @@ class PostgresRetypeTest {
     }
 
     @Test
-    void namesLocalViewThatPreventsTheChange() throws SQLException {
-        office.executeSql("CREATE VIEW stock AS SELECT quantity FROM item");
+    void recreatesLocalViewsWithTheirProperties() throws SQLException {
+        office.executeSql(
+                "CREATE ROLE view_owner SUPERUSER",
+                "CREATE SCHEMA \"Reports\"",
+                "CREATE VIEW \"Reports\".stock (amount) WITH (security_barrier) AS SELECT quantity FROM item WITH CHECK OPTION",
+                "CREATE VIEW totals AS SELECT amount + quantity AS total FROM \"Reports\".stock, item",
+                "ALTER VIEW \"Reports\".stock OWNER TO view_owner",
+                "ALTER VIEW \"Reports\".stock ALTER amount SET DEFAULT 3",
+                "GRANT SELECT ON totals TO view_owner WITH GRANT OPTION",
+                "GRANT SELECT (total) ON totals TO PUBLIC",
+                "COMMENT ON COLUMN totals.total IS 'it''s local'",
+                "CREATE RULE ignored AS ON DELETE TO totals DO INSTEAD NOTHING",
+                "ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO PUBLIC");
+        String propertiesQuery = """
+                SELECT v.oid::regclass, relowner, reloptions, coalesce(relacl, acldefault('r', relowner)), attname, attacl,
+                    atthasdef, col_description(v.oid, attnum), (SELECT count(*) FROM pg_rewrite WHERE ev_class = v.oid)
+                FROM pg_class v JOIN pg_attribute ON attrelid = v.oid WHERE relname IN ('stock', 'totals') ORDER BY relname""";
+        List<String> properties = office.queryRows(propertiesQuery);
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        office.reconcileRows("item|1|3000000000");
+
+        assertThat(office.queryRows("TABLE totals")).containsExactly("6000000000");
+        assertThat(office.queryRows(propertiesQuery)).hasSize(2).isEqualTo(properties);
+    }
+
+    @Test
+    void namesMaterializedViewThatPreventsTheChange() throws SQLException {
+        office.executeSql("CREATE MATERIALIZED VIEW stock AS SELECT quantity FROM item");
         office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
         assertThatThrownBy(() -> office.reconcileRows("item|1|11"))
                 .hasMessageContainingAll("table item", "quantity", "view stock");
 
-        office.executeSql("DROP VIEW stock");
+        office.executeSql("DROP MATERIALIZED VIEW stock");
         assertThat(office.reconcileRows("item|1|11", "part|1|1")).isEqualTo(1);
     }
 

@@ -1,0 +1,117 @@
+package dev.slicerelay.office.apply.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps the local foreign keys to a table valid while a {@link TableMigration} replaces its key or drops columns. A foreign key
+ * moves to the table's key if that is a copy of the referenced columns, and otherwise stays with those columns.
+ */
+final class LocalReferences {
+    private final Dialect dialect;
+    private final TableMapping mapping;
+    private final LocalTable local;
+    private final TableName name;
+    private final List<SqlAction> attachActions = new ArrayList<>();
+
+    LocalReferences(Dialect dialect, TableMapping mapping) {
+        this.dialect = dialect;
+        this.mapping = mapping;
+        local = mapping.local();
+        name = dialect.getTableName(mapping.table());
+    }
+
+    /** Precedes all changes of columns. Fails if a foreign key needs one of {@code removedColumns}. */
+    void detachKeys(List<String> removedColumns, boolean replacesKey) throws SQLException {
+        if (removedColumns.isEmpty() && !replacesKey) {
+            return;
+        }
+        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
+            Optional<String> removedColumn = removedColumns.stream()
+                    .filter(column -> local.findIndex(key.parentColumns(), column) >= 0)
+                    .findFirst();
+            if (removedColumn.isEmpty()
+                    && !(replacesKey && local.isSameSet(key.parentColumns(), local.getPrimaryKey()))) {
+                continue;
+            }
+            List<String> target;
+            if (isCopiedByKey(key.parentColumns())) {
+                target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
+            } else if (removedColumn.isPresent()) {
+                throw new OfficeDatabaseException(
+                        "column " + removedColumn.get() + " of table " + name + " is no longer replicated, but table "
+                                + key.child() + " references it; drop that foreign key");
+            } else {
+                target = key.parentColumns().stream().map(this::findNewName).toList();
+                attachActions.add(() -> createUniqueIndex(target));
+            }
+            SqlConsumer<List<String>> attachKey = dialect.getSchemaStatements().detachForeignKey(key);
+            attachActions.add(() -> attachKey.accept(target));
+        }
+    }
+
+    /** Follows all changes of columns and of the key. */
+    void attachKeys() throws SQLException {
+        for (SqlAction action : attachActions) {
+            action.run();
+        }
+    }
+
+    private boolean isCopiedByKey(List<String> columns) throws SQLException {
+        List<ColumnMapping> key = mapping.table().keyColumns().stream()
+                .map(mapping.columns()::get)
+                .toList();
+        if (mapping.reloaded() || key.size() != columns.size()) {
+            return false;
+        }
+        String isDifferent = SqlText.joinRange(
+                key.size(),
+                " OR ",
+                index -> "CAST(" + SqlText.quoteName(columns.get(index)) + " AS TEXT) IS DISTINCT FROM CAST("
+                        + key.get(index).expression() + " AS TEXT)");
+        return IntStream.range(0, key.size())
+                        .allMatch(index ->
+                                hasKind(columns.get(index), key.get(index).column()))
+                && !dialect.getSession().hasRows("SELECT 1 FROM " + name.toSql() + " WHERE " + isDifferent);
+    }
+
+    private boolean hasKind(String previousName, Column column) {
+        return requireNonNull(mapping.previous()).columns().stream()
+                .anyMatch(previous -> local.nameOrder().compare(previous.name(), previousName) == 0
+                        && previous.kind() == column.kind()
+                        && (column.kind().isLong() || previous.sqlType().equals(column.sqlType())));
+    }
+
+    private String findNewName(String previousName) {
+        return mapping.columns().stream()
+                .filter(column -> column.previous() != null
+                        && local.nameOrder().compare(column.previous().name(), previousName) == 0)
+                .map(column -> column.column().name())
+                .findFirst()
+                .orElse(previousName);
+    }
+
+    private void createUniqueIndex(List<String> columns) throws SQLException {
+        if (!dialect.readCatalog().getTable(name).hasUniqueIndex(columns)) {
+            dialect.getSession()
+                    .executeSql(
+                            SchemaObjects.defineReferencedIndex(name, columns).formatCreateStatement(name));
+        }
+    }
+}

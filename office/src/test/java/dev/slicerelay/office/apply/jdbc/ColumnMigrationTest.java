@@ -1,0 +1,200 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Changes of columns and keys at an office that has exceptions or local objects on them. */
+class ColumnMigrationTest extends OfficeTestBase {
+    /** The previous type and value, and the new type and value. */
+    private static final List<String> CONVERSIONS = List.of(
+            "numeric(10,2)|9.50|integer|10",
+            "numeric(10,2)|9.50|double precision|9.5",
+            "numeric(10,2)|9.50|text|9.50",
+            "numeric|1.005|numeric(10,2)|1.01",
+            "double precision|2.25|numeric|2.25",
+            "double precision|3|text|3",
+            "real|1.5|double precision|1.5",
+            "text|9007199254740993|bigint|9007199254740993",
+            "text|true|boolean|t",
+            "text|2024-02-29|date|2024-02-29",
+            "bigint|2|boolean|t",
+            "boolean|t|bigint|1",
+            "boolean|f|text|false",
+            "bytea|\\x00ff|text|\\x00ff",
+            "date|2024-02-29|timestamp without time zone|2024-02-29 00:00:00",
+            "timestamp without time zone|2024-02-29 23:59:59.999999|date|2024-02-29",
+            "timestamp without time zone|2024-02-29 10:00:00|time without time zone|10:00:00",
+            "timestamp without time zone|2024-02-29 10:00:00.000001|timestamp with time zone|2024-02-29 10:00:00.000001+00",
+            "timestamp with time zone|2024-02-29 10:00:00.5+00|text|2024-02-29 10:00:00.5+00");
+
+    @Test
+    void convertsValuesOfParkedHeldAndRetainedRows() throws SQLException {
+        String prefix = "item: id integer; parent_id integer > item.id";
+        selectSchema(prefix + formatColumns(0));
+        String previous = formatValues(1);
+        office.reconcileRows("item|1|null" + previous, "item|2|null" + previous, "item|3|null" + previous);
+        office.addRefusal("item", "UPDATE", "old.id = 1");
+        addNote(3);
+
+        selectSchema(prefix + formatColumns(2));
+        String values = formatValues(3);
+        office.reconcileRows("item|1|4" + values, "item|2|9" + values, "item|4|null" + values);
+
+        assertThat(office.listExceptions())
+                .containsExactlyInAnyOrder("PARKED item|1", "HELD item|2", "RETAINED item|3");
+        String delivered =
+                office.queryRows("SELECT * FROM item WHERE id = 4").getFirst().substring(1);
+        assertThat(office.queryRows("SELECT * FROM item WHERE id < 4 ORDER BY id"))
+                .containsExactly("1" + delivered, "2" + delivered, "3" + delivered);
+    }
+
+    @Test
+    void convertsOtherRowsWhenOneValueHasNoEquivalent() throws SQLException {
+        selectSchema("item: id integer; size text");
+        office.reconcileRows("item|1|7", "item|2|large", "item|3|9");
+        addNote(1);
+
+        selectSchema("item: id integer; size integer");
+        office.reconcileRows("item|2|50", "item|3|null");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|7", "2|50", "3|null");
+    }
+
+    @Test
+    void convertsOutdatedUniqueValuesThatBecomeEqual() throws SQLException {
+        selectSchema("item: id integer; size text unique");
+        office.reconcileRows("item|1|7", "item|2|07");
+        addNote(1);
+
+        selectSchema("item: id integer; size integer unique");
+        office.reconcileRows("item|2|8");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|7", "2|8");
+    }
+
+    @Test
+    void convertsValueThatALocalCheckRefusesAfterRounding() throws SQLException {
+        selectSchema("item: id integer; size numeric(10,2)");
+        office.reconcileRows("item|1|0.25", "item|2|5.00");
+        office.executeSql("ALTER TABLE item ADD COLUMN checked integer CHECK (size > 0)");
+        addNote(2);
+
+        selectSchema("item: id integer; size integer");
+        office.reconcileRows("item|1|1", "item|3|0");
+
+        assertThat(office.queryRows("SELECT id, size FROM item ORDER BY id")).containsExactly("1|1", "2|5");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|2", "PARKED item|3");
+    }
+
+    @Test
+    void clearsExcludedColumnDespiteRefusingTriggerAndCheck() throws SQLException {
+        selectSchema("item: id integer; cost integer");
+        office.reconcileRows("item|1|5", "item|2|6");
+        office.executeSql(
+                "CREATE VIEW costs AS SELECT id, cost FROM item",
+                "ALTER TABLE item ADD COLUMN checked integer CHECK (cost IS NOT NULL)");
+        office.addRefusal("item", "UPDATE", "old.id = 1");
+
+        selectSchema("item: id integer");
+        office.reconcileRows("item|1");
+
+        assertThat(office.queryRows("SELECT * FROM costs")).containsExactly("1|null");
+    }
+
+    @Test
+    void renamesDespiteBrokenView() throws SQLException {
+        assumeTrue(engine == Engine.SQLITE, "PostgreSQL allows no broken view");
+        selectSchema("item: id integer; cost integer");
+        office.reconcileRows("item|1|5");
+        office.executeSql("CREATE VIEW costs AS SELECT cost FROM item", "CREATE VIEW broken AS SELECT * FROM missing");
+
+        selectSchema("article: id integer; price integer");
+
+        assertThat(office.reconcileRows("article|1|5")).isZero();
+        assertThat(office.queryRows("SELECT * FROM costs")).containsExactly("5");
+    }
+
+    @Test
+    void movesLocalForeignKeyToCopyThatReplacesTheKey() throws SQLException {
+        loadReferencedItems("item: id integer; wide_id bigint unique");
+        selectSchema("item: id#2 bigint");
+        office.reconcileRows("item|2");
+
+        checkReferencedItem("id");
+    }
+
+    @Test
+    void movesLocalForeignKeyBeforeThePreviousKeyIsDropped() throws SQLException {
+        loadReferencedItems("item: id integer; wide_id bigint unique");
+        selectSchema("item: id integer; wide_id bigint key");
+        office.reconcileRows("item|null|2");
+        selectSchema("item: wide_id#2 bigint");
+        office.reconcileRows("item|2");
+
+        checkReferencedItem("wide_id");
+    }
+
+    @Test
+    void followsNameOfKeyWhoseCopyTheOfficeNeverReceived() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: old_id integer; size integer; id bigint key");
+        office.reconcileRows("item|2|2|2");
+
+        checkReferencedItem("id");
+    }
+
+    @Test
+    void keepsLocalForeignKeyOnPreviousKeyWithOtherValues() throws SQLException {
+        loadReferencedItems("item: id integer; serial bigint unique");
+        office.reconcileRows("item|1|2", "item|2|1");
+        selectSchema("item: id integer; serial bigint key");
+        office.reconcileRows("item|2|1");
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
+        assertThat(office.queryRows("SELECT shelf FROM item JOIN note ON item_id = id"))
+                .containsExactly("s1");
+    }
+
+    private void loadReferencedItems(String table) throws SQLException {
+        selectSchema(table);
+        office.reconcileRows("item|1|1", "item|2|2");
+        office.executeSql("ALTER TABLE item ADD COLUMN shelf text", "UPDATE item SET shelf = 's' || id");
+        addNote(1);
+    }
+
+    private void checkReferencedItem(String keyColumn) throws SQLException {
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+        assertThat(office.queryRows("SELECT shelf, item_id FROM item LEFT JOIN note ON item_id = " + keyColumn))
+                .containsExactlyInAnyOrder("s1|1", "s2|null");
+    }
+
+    private void addNote(int id) throws SQLException {
+        office.executeSql(
+                "CREATE TABLE note (item_id integer REFERENCES item (id) ON DELETE CASCADE, other_id integer REFERENCES item)",
+                "INSERT INTO note VALUES (" + id + ", " + id + ")");
+    }
+
+    private void selectSchema(String table) {
+        office.setSchema(TestSchemas.parseSchema(table));
+    }
+
+    private static String formatColumns(int field) {
+        return IntStream.range(0, CONVERSIONS.size())
+                .mapToObj(index ->
+                        "; value" + index + " " + CONVERSIONS.get(index).split("\\|", -1)[field])
+                .collect(Collectors.joining());
+    }
+
+    private static String formatValues(int field) {
+        return CONVERSIONS.stream()
+                .map(conversion -> "|" + conversion.split("\\|", -1)[field])
+                .collect(Collectors.joining());
+    }
+}
