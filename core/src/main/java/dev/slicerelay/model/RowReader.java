@@ -45,6 +45,12 @@ public final class RowReader implements Row {
         return input.hasRemaining();
     }
 
+    /** One of {@link UnreadableRows} differs from a row that has NULL in the same columns. */
+    @Override
+    public long computeHash() {
+        return Row.super.computeHash() + (hasTrailingBytes() ? 1 : 0);
+    }
+
     @Override
     public int getColumnCount() {
         return values.length;

@@ -7,16 +7,18 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.UnreadableRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for a row above {@link ChunkCodec#MAX_ROW_BYTES}, so that an office can park that row and apply the others.
+ * Stands for a row above {@link ChunkCodec#MAX_ROW_BYTES} or one of {@link UnreadableRows}, so that an office can park
+ * that row and apply the others.
  *
- * <p>A stub's image is the row's image with NULL for each large value, followed by the two fields of this record. A row's
- * image never has trailing bytes.
+ * <p>A stub's image is the row's image with NULL for each large value, followed by the two fields of this record. The image
+ * of a whole row never has trailing bytes.
  *
- * @param byteCount the size of the row's image
+ * @param byteCount the size of the row's image, or 0 if the row is unreadable
  * @param rowHash the row's {@link Row#computeHash}, which the office reports in inventories
  */
 public record RowStub(long byteCount, long rowHash) {
@@ -24,6 +26,11 @@ public record RowStub(long byteCount, long rowHash) {
     private static final byte PAYLOAD_TAG = 1;
 
     private static final int MAX_VALUE_BYTES = 16 * 1024;
+
+    /** Returns whether offices receive a stub instead of the row {@code image}. */
+    public static boolean needsStub(Table table, byte[] image) {
+        return image.length > ChunkCodec.MAX_ROW_BYTES || UnreadableRows.isMarked(table, image);
+    }
 
     /** Returns a chunk with the stub of the row {@code image}. */
     public static Message.Chunk encodeChunk(Schema schema, int tableIndex, Operation operation, byte[] image) {
@@ -43,7 +50,7 @@ public record RowStub(long byteCount, long rowHash) {
         ByteWriter payload = new ByteWriter();
         payload.writeByte(PAYLOAD_TAG);
         payload.writeRaw(valueBytes, 0, valueBytes.length);
-        payload.writeFixedLong(image.length);
+        payload.writeFixedLong(UnreadableRows.isMarked(table, image) ? 0 : image.length);
         payload.writeFixedLong(row.computeHash());
         return new Message.Chunk(tableIndex, operation, null, 1, payload.toByteArray());
     }
@@ -65,6 +72,10 @@ public record RowStub(long byteCount, long rowHash) {
     }
 
     public String formatReason() {
+        if (byteCount == 0) {
+            return "the expression of a virtual column fails for this row; select the row at the source to see the error,"
+                    + " then correct it, or exclude the column";
+        }
         return "the row has " + byteCount + " bytes, and the limit is " + ChunkCodec.MAX_ROW_BYTES
                 + "; shorten or delete it at the source, or exclude its largest column";
     }

@@ -1,7 +1,6 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.LockWatchdog;
@@ -14,8 +13,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
 
 /**
  * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
@@ -135,17 +132,9 @@ public final class PinnedHorizon {
         return connection;
     }
 
-    /** Streams the rows of {@code query}, which selects the replicated columns of {@code table} in order, as images. */
-    public void streamRows(int table, String query, Consumer<byte[]> images) throws SQLException {
-        streamRows(connection, CopyText.forRows(definition.schema(), table), query, images);
-    }
-
-    static void streamRows(Connection connection, CopyText parser, String query, Consumer<byte[]> images)
-            throws SQLException {
-        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
-        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-            images.accept(parser.parseLine(line));
-        }
+    /** Streams the images of the rows of {@code fromClause}, which has the form that {@link RowStream} needs. */
+    public void streamRows(int table, String fromClause, Consumer<byte[]> images) throws SQLException {
+        RowStream.streamRows(connection, definition.schema(), table, fromClause, images);
     }
 
     Horizon getHorizon() {

@@ -28,6 +28,7 @@ final class SourceSchema {
             "create-tables.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
+            "create-copy-functions.sql",
             "create-horizon-functions.sql");
 
     private SourceSchema() {}

@@ -1,8 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.io.Statements;
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -13,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -165,15 +161,11 @@ final class TableCopier {
     private void copyRange(Connection connection, PageRange range, BlockConsumer consumer) throws SQLException {
         Schema schema = pinned.getDefinition().schema();
         Relation relation = range.relation();
-        StringJoiner columns = new StringJoiner(", ");
-        for (Column column : schema.getTable(range.table()).columns()) {
-            columns.add(Statements.quoteIdentifier(column.name()));
-        }
-        String query = "SELECT " + columns + " FROM ONLY " + relation.sqlName() + " WHERE ctid >= '("
-                + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
+        String fromClause = "ONLY " + relation.sqlName() + " member WHERE ctid >= '(" + range.firstPage()
+                + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
         BlockBuffer buffer = new BlockBuffer(range.table(), consumer);
         try {
-            PinnedHorizon.streamRows(connection, CopyText.forRows(schema, range.table()), query, buffer::addImage);
+            RowStream.streamRows(connection, schema, range.table(), fromClause, buffer::addImage);
         } catch (SQLException e) {
             throw Source.isDataError(e)
                     ? new SQLException(

@@ -89,7 +89,8 @@ final class ChunkEncoder {
     Chunk encodeEntries(RowGroup group, List<RowGroup.Entry> entries) {
         List<byte[]> images = new ArrayList<>(entries.size());
         for (RowGroup.Entry entry : entries) {
-            if (entry.image().length > ChunkCodec.MAX_ROW_BYTES) {
+            if (group.operation() != Operation.DELETE
+                    && RowStub.needsStub(ledger.getSchema().getTable(group.table()), entry.image())) {
                 return RowStub.encodeChunk(ledger.getSchema(), group.table(), group.operation(), entry.image());
             }
             images.add(entry.image());
@@ -105,7 +106,7 @@ final class ChunkEncoder {
         RowReader newRow = new RowReader(columns);
         BitSet changed = new BitSet();
         for (RowGroup.Entry entry : entries) {
-            if (entry.oldImage() == null) {
+            if (entry.oldImage() == null || RowStub.needsStub(ledger.getSchema().getTable(table), entry.oldImage())) {
                 return null;
             }
             oldRow.wrap(entry.oldImage());

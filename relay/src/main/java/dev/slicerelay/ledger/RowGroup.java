@@ -7,6 +7,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.store.RowImages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
 
     /**
      * Reads the rows from {@code firstRow} on, until {@code maxBytes} or the row limit of a chunk is reached. A row
-     * whose stored size exceeds {@code maxBytes} is never added to other rows.
+     * whose stored size exceeds {@code maxBytes}, or that needs a {@link RowStub}, is never added to other rows.
      */
     public List<Entry> readEntries(Schema schema, RowImages images, int firstRow, int maxBytes) {
         Table definition = schema.getTable(table);
@@ -86,11 +87,14 @@ public record RowGroup(int table, Operation operation, boolean byKey, int rowCou
             if (operation == Operation.DELETE && !byKey) {
                 image = RowWriter.encodeKey(definition, reader.wrap(image));
             }
-
+            boolean needsStub = operation != Operation.DELETE && RowStub.needsStub(definition, image);
+            if (needsStub && !entries.isEmpty()) {
+                break;
+            }
             byte[] oldImage = row.oldAddress() == RowImages.ABSENT ? null : images.readImage(row.oldAddress());
             entries.add(new Entry(image, oldImage));
             byteCount += (long) image.length + (oldImage == null ? 0 : oldImage.length);
-            if (byteCount >= maxBytes || entries.size() == ChunkCodec.MAX_ROW_COUNT) {
+            if (needsStub || byteCount >= maxBytes || entries.size() == ChunkCodec.MAX_ROW_COUNT) {
                 break;
             }
         }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 
 /**
  * One office's slice, evaluated in SQL at the source, independently of any relay's store.
@@ -61,11 +60,9 @@ public final class SliceQuery implements AutoCloseable {
         return query;
     }
 
-    /** Returns a query for the replicated columns of the slice's rows in {@code table}, valid until {@link #close}. */
-    public String getSelect(int table) {
-        return schema.getTable(table).columns().stream()
-                .map(column -> "member." + quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", ", "SELECT ", " FROM " + formatMembers(table)));
+    /** Returns FROM and WHERE clauses for the slice's rows in {@code table}, as {@code member}, valid until {@link #close}. */
+    public String getFromClause(int table) {
+        return formatMembers(table) + " WHERE true";
     }
 
     public long getRowCount(int table) {

@@ -206,7 +206,7 @@ class JournalTest {
                 List<Long> versions = new ArrayList<>();
                 pinned.streamRows(
                         0,
-                        "TABLE public.item",
+                        "public.item member WHERE true",
                         image -> versions.add(reader.wrap(image).getLong(1)));
                 assertThat(versions).containsExactly(1L);
 

@@ -1,0 +1,81 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.CopyText;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.UnreadableRows;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Reads rows of a source table as images. A row whose virtual column fails becomes one of {@link UnreadableRows}. */
+final class RowStream {
+    private static final String READ_VIRTUAL_COLUMNS = Sql.getResource(RowStream.class, "read-virtual-columns.sql");
+    private static final String BUILD_FAILURE_TEST = Sql.getResource(RowStream.class, "build-failure-test.sql");
+
+    private RowStream() {}
+
+    /** Streams the rows of {@code fromClause}, which calls the table {@code member} and ends with a WHERE condition. */
+    static void streamRows(
+            Connection connection, Schema schema, int tableIndex, String fromClause, Consumer<byte[]> images)
+            throws SQLException {
+        Table table = schema.getTable(tableIndex);
+        Map<Column, String> failureTests = readFailureTests(connection, table, fromClause);
+        String query = table.columns().stream()
+                .map(column -> {
+                    String value = "member." + Statements.quoteIdentifier(column.name());
+                    String test = failureTests.get(column);
+                    return test == null ? value : "CASE WHEN NOT " + test + " THEN " + value + " END";
+                })
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
+        CopyText parser = CopyText.forRows(schema, tableIndex);
+        if (failureTests.isEmpty()) {
+            copyRows(connection, parser, query, images);
+            return;
+        }
+        String hasFailure = "(" + String.join(" OR ", failureTests.values()) + ")";
+        copyRows(connection, parser, query + " AND NOT " + hasFailure, images);
+        copyRows(
+                connection,
+                parser,
+                query + " AND " + hasFailure,
+                image -> images.accept(UnreadableRows.markImage(image)));
+    }
+
+    /** Returns, for each virtual column that fails in some row, an SQL condition for those rows. */
+    private static Map<Column, String> readFailureTests(Connection connection, Table table, String fromClause)
+            throws SQLException {
+        List<String> virtualNames = Sql.queryRows(
+                connection, READ_VIRTUAL_COLUMNS, row -> row.getString(1), table.namespace(), table.name());
+        Map<Column, String> tests = new LinkedHashMap<>();
+        for (Column column : table.columns()) {
+            if (virtualNames.contains(column.name())) {
+                Sql.queryFirstRow(
+                                connection,
+                                String.format(Locale.ROOT, BUILD_FAILURE_TEST, fromClause),
+                                row -> row.getString(1),
+                                column.name())
+                        .ifPresent(test -> tests.put(column, test));
+            }
+        }
+        return tests;
+    }
+
+    private static void copyRows(Connection connection, CopyText parser, String query, Consumer<byte[]> images)
+            throws SQLException {
+        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            images.accept(parser.parseLine(line));
+        }
+    }
+}
