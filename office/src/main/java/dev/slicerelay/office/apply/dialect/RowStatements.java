@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.dialect;
 
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -20,6 +22,12 @@ public interface RowStatements {
         void accept(int rowIndex, ResultSet result) throws SQLException;
     }
 
+    /** Receives the refusal of the input row at {@code rowIndex}. See {@link Dialect.ErrorClass#CONFLICT}. */
+    @FunctionalInterface
+    interface RefusalConsumer {
+        void accept(int rowIndex, String message, boolean isConflict);
+    }
+
     ValueCodec getCodec();
 
     /**
@@ -38,6 +46,19 @@ public interface RowStatements {
 
     int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException;
 
+    /** Runs {@code action} with CHECK constraints suspended, or does nothing if the database cannot suspend them. */
+    default void runWithoutChecks(SqlAction action) throws SQLException {}
+
+    /** Returns whether {@link #replaceRows} is supported for {@code table}, and fires no trigger. */
+    default boolean canReplaceRows(BoundTable table) throws SQLException {
+        return false;
+    }
+
+    /** Updates all the rows that {@code source} passes to its argument at once, so that they may exchange unique values. */
+    default void replaceRows(BoundTable table, SqlConsumer<SqlConsumer<RowBatch>> source) throws SQLException {
+        throw new UnsupportedOperationException("canReplaceRows is false");
+    }
+
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
 
     /**
@@ -49,7 +70,7 @@ public interface RowStatements {
             Operation operation,
             List<Integer> columns,
             RowBatch rows,
-            ObjIntConsumer<String> consumer)
+            RefusalConsumer consumer)
             throws SQLException {}
 
     /**

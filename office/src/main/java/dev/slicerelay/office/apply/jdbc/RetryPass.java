@@ -3,34 +3,60 @@ package dev.slicerelay.office.apply.jdbc;
 import dev.slicerelay.office.apply.rows.Change;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.rows.RetryPlanner;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of a pass over the exceptions. Each step retries one batch of definitely blocked changes, and the last one
- * retries all others as one group. Changes that wait for another one are not tried until that one is. Not thread-safe.
+ * The progress of a pass over the exceptions. Few exceptions are retried in one step. Many are retried in batches, and then in
+ * the groups that a {@link RetryPlanner} has found, so that deliveries continue between the steps. Not thread-safe.
  */
 final class RetryPass {
-    private int lastChangeId;
+    private @Nullable PendingChanges retriedChanges;
+    private @Nullable SqlConsumer<ChangeApplier> nextStep;
 
     /** Returns the action of the next step. A repeated transaction may run it again, on the same batch. */
     SqlConsumer<ChangeApplier> createStep(PendingChanges pending) {
-        int startId = lastChangeId;
-        return applier -> {
-            List<Change> roots = pending.readDefiniteRoots(startId);
-            lastChangeId = roots.isEmpty() ? 0 : roots.getLast().getId();
-            if (roots.isEmpty()) {
-                pending.queueIndefiniteRoots();
-            }
-            applier.retryChanges(roots);
-        };
+        // A migration replaces the changes.
+        if (nextStep != null && pending.equals(retriedChanges)) {
+            return nextStep;
+        }
+        endPass();
+        retriedChanges = pending;
+        return pending.exceedsRetryBatch()
+                ? applier -> retryBatch(applier, pending, new RetryPlanner(pending), 0)
+                : applier -> retryAll(applier, pending);
     }
 
     boolean hasMoreSteps() {
-        return lastChangeId != 0;
+        return nextStep != null;
     }
 
     void endPass() {
-        lastChangeId = 0;
+        nextStep = null;
+    }
+
+    private static void retryAll(ChangeApplier applier, PendingChanges pending) throws SQLException {
+        List<Change> roots = pending.readRetryBatch(0, List.of());
+        while (!roots.isEmpty()) {
+            applier.retryChanges(roots);
+            roots = pending.readRetryBatch(roots.getLast().getId(), List.of());
+        }
+        pending.queueIndefiniteChanges();
+    }
+
+    private void retryBatch(ChangeApplier applier, PendingChanges pending, RetryPlanner planner, int afterId)
+            throws SQLException {
+        int lastId = planner.retryBatch(applier, afterId);
+        nextStep = lastId == 0 && !planner.addNewConflictTables()
+                ? _ -> queueGroup(pending, planner.listGroups(), 0)
+                : next -> retryBatch(next, pending, planner, lastId);
+    }
+
+    private void queueGroup(PendingChanges pending, List<int[]> groups, int index) throws SQLException {
+        pending.queueChanges(groups.get(index));
+        nextStep = index + 1 == groups.size() ? null : _ -> queueGroup(pending, groups, index + 1);
     }
 }

@@ -43,6 +43,18 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                 " WHERE " + formatEqualities(values, columns.size(), values.size(), " AND "));
     }
 
+    /** Inserts into {@code stagingName} the table oid and ctid of each stored row, followed by its new values. */
+    static ArrayStatement createStagingInsert(BoundTable table, String stagingName) {
+        int columnCount = table.getWritableColumns().size();
+        ArrayStatement update = createUpdate(table, table.getWritableColumns());
+        return new ArrayStatement(
+                "INSERT INTO " + stagingName + " SELECT p.tableoid, p.ctid, "
+                        + SqlText.joinRange(columnCount, ", ", index -> formatValue(update.values(), index))
+                        + " FROM " + table.getSqlName() + " p, ",
+                update.values(),
+                update.suffix());
+    }
+
     private static ArrayStatement createDelete(BoundTable table) {
         return createJoin(
                 "DELETE FROM " + table.getSqlName() + " USING ",

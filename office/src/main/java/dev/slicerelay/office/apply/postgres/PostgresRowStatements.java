@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
@@ -101,6 +103,25 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public boolean canReplaceRows(BoundTable table) throws SQLException {
+        return RowReplacement.supportsTable(dialect.getSession(), table);
+    }
+
+    @Override
+    public void replaceRows(BoundTable table, SqlConsumer<SqlConsumer<RowBatch>> source) throws SQLException {
+        RowReplacement replacement = new RowReplacement(dialect.getSession(), table);
+        ArrayStatement stagingInsert = replacement.createStagingTable();
+        int[] rowCount = new int[1];
+        source.accept(rows -> {
+            executeUpdate(stagingInsert, rows);
+            rowCount[0] += rows.size();
+        });
+        if (replacement.replaceStagedRows() != rowCount[0]) {
+            throw RejectedWriteException.forIgnoredChange();
+        }
+    }
+
+    @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
         permit.admitDeletes(keys.size());
         return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
@@ -113,7 +134,7 @@ final class PostgresRowStatements implements RowStatements {
             Operation operation,
             List<Integer> columns,
             RowBatch rows,
-            ObjIntConsumer<String> consumer)
+            RefusalConsumer consumer)
             throws SQLException {
         ArrayStatement write = getWrite(table, operation, columns);
         SqlSession session = dialect.getSession();
@@ -126,7 +147,7 @@ final class PostgresRowStatements implements RowStatements {
                     "DO '" + session.getConnection().unwrap(PGConnection.class).escapeLiteral(body) + "'");
             session.scanRows("FETCH ALL FROM _slicerelay_refusals", result -> {
                 if (result.getString(1) != null) {
-                    consumer.accept(result.getString(1), result.getRow() - 1);
+                    consumer.accept(result.getRow() - 1, result.getString(1), result.getBoolean(2));
                 }
             });
             dialect.rollbackToSavepoint();

@@ -32,6 +32,10 @@ public final class Change {
     @Nullable
     PendingCause savedPendingCause;
 
+    /** The cause of the pending change that this one replaces. */
+    @Nullable
+    PendingCause supersededCause;
+
     Change(int table, byte[] key, byte @Nullable [] image) {
         this.table = table;
         this.key = key;
@@ -56,6 +60,10 @@ public final class Change {
     /** Returns the columns in which an update differs from the stored row. */
     BitSet findChangedColumns(BoundTable boundTable) {
         return boundTable.findChangedColumns(getStoredImage(), getImage());
+    }
+
+    long countImageBytes() {
+        return (image == null ? 0L : image.length) + (storedImage == null ? 0L : storedImage.length);
     }
 
     public int getId() {

@@ -142,7 +142,12 @@ public final class ChangeApplier {
                 || (mode == ApplyMode.MIGRATING && changedColumns != null && !table.hasLinkedColumn(changedColumns));
     }
 
-    /** Tries definitely blocked changes again. */
+    void recordUniqueValues(int tableIndex, List<Change> changes, UniqueValues values) throws SQLException {
+        BoundTable table = schema.getTable(tableIndex);
+        writer.readStoredImages(table, changes, batch -> batch.forEach(change -> values.addChange(table, change)));
+    }
+
+    /** Tries blocked changes again. Only one that fails for a new cause is queued, with all that it blocks. */
     public void retryChanges(List<Change> changes) throws SQLException {
         for (Change change : changes) {
             change.savedPendingCause = change.pendingCause;
@@ -161,6 +166,11 @@ public final class ChangeApplier {
             applyChanges(
                     schema.getTable(table),
                     Change.selectMatching(changes, change -> change.table == table && change.isDelete()));
+        }
+        for (Change change : changes) {
+            if (schema.getCycle(change.table) >= 0 && change.savedPendingCause != null) {
+                pending.dequeueChange(change, change.savedPendingCause.reason());
+            }
         }
     }
 
@@ -230,6 +240,7 @@ public final class ChangeApplier {
             return;
         }
         change.id = previous.id;
+        change.supersededCause = previous.pendingCause;
         // If the referenced values change, the rows held by this one have another parent now.
         if (change.isDelete() != previous.isDelete()
                 || table.getChildLinks().stream().anyMatch(link -> link.successorLookup() != null)) {
@@ -264,13 +275,19 @@ public final class ChangeApplier {
         for (Change change : changes) {
             if (change.pendingCause != null) {
                 if (!change.pendingCause.equals(change.savedPendingCause)) {
-                    pending.putChange(change, change.pendingCause.definite() ? Phase.BLOCKED : Phase.QUEUED);
+                    pending.putChange(change, needsGroup(change) ? Phase.QUEUED : Phase.BLOCKED);
                 }
             } else if (change.id != 0 || (mayBeMissingParent && !change.isDelete())) {
                 pending.queueDependents(change);
             }
         }
         pending.removeChanges(Change.selectMatching(changes, change -> change.pendingCause == null && change.id != 0));
+    }
+
+    /** Among many exceptions, the group of a row that fails as before may be large, and is left to the next retry. */
+    private boolean needsGroup(Change change) {
+        PendingCause cause = change.getPendingCause();
+        return !cause.definite() && !(cause.equals(change.supersededCause) && pending.exceedsRetryBatch());
     }
 
     private void enterCycle(int cycle) throws SQLException {

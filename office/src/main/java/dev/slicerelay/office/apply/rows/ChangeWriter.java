@@ -179,8 +179,8 @@ public final class ChangeWriter {
                         write.operation(),
                         write.columns(),
                         write.createBatch(table),
-                        (message, index) ->
-                                write.changes().get(index).pendingCause = PendingCause.forRefusal(message, true));
+                        (index, message, isConflict) ->
+                                write.changes().get(index).pendingCause = PendingCause.forRefusal(message, !isConflict));
             }
             isolateRefusals(
                     Change.selectMatching(changes, Change::needsWrite),
@@ -194,7 +194,8 @@ public final class ChangeWriter {
                 dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
     }
 
-    private <T> void isolateRefusals(
+    /** Runs {@code action} on ever smaller parts of {@code changes}, until each has succeeded or was refused alone. */
+    <T> void isolateRefusals(
             List<T> changes, SqlConsumer<List<T>> action, BiConsumer<T, SQLException> onRefusal) throws SQLException {
         SQLException error = changes.isEmpty() ? null : tryAction(() -> action.accept(changes));
         if (error == null) {
@@ -301,7 +302,8 @@ public final class ChangeWriter {
         }
     }
 
-    private void checkWrites(BoundTable table, List<Change> changes) throws SQLException {
+    /** Fails if {@code changes} were stored with other values, or have violated a local constraint. */
+    void checkWrites(BoundTable table, List<Change> changes) throws SQLException {
         if (table.mayAlterValues()) {
             requireStoredIntact(table, Change.selectMatching(changes, change -> !change.isDelete()));
         }

@@ -1,5 +1,12 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -22,6 +29,9 @@ import java.util.function.Predicate;
  * then checks every reference that the writes touched. A change that fails leaves the group with its dependents. If any
  * of those had been written, the attempt is undone and repeated. The group shrinks each time, so this ends, usually
  * after one or two attempts, and the last attempt leaves no orphan.
+ *
+ * <p>Unique checks cannot be deferred. So an update follows the one that releases its value, which resolves a chain. The rows of a
+ * cycle first get {@link TemporaryValues}, or else are replaced in one statement.
  */
 final class GroupResolver {
     private final Dialect dialect;
@@ -31,6 +41,12 @@ final class GroupResolver {
     private final ReferenceChecker checker;
     private final GroupDependencies dependencies;
     private final List<BoundTable> tables = new ArrayList<>();
+    private final UniqueValues uniqueValues = new UniqueValues();
+    private final Map<BoundTable, BitSet> updateIdsByTable = new HashMap<>();
+
+    /** Which updates wait for which others to release a unique value. */
+    private ChangeGraph updateGraph = new ChangeGraph(LongStream.empty());
+
     /** The changes that the current attempt has completed. */
     private final BitSet writtenIds = new BitSet();
     /** The changes that the current attempt has tried and not completed. */
@@ -72,6 +88,7 @@ final class GroupResolver {
             checker.checkPendingParents(table, changes);
             dependencies.removeBlocked(changes);
         });
+        updateGraph = new ChangeGraph(uniqueValues.streamEdges());
         dialect.deferForeignKeys();
         SQLException error;
         do {
@@ -92,6 +109,10 @@ final class GroupResolver {
             pending.saveStoredImage(change);
             if (change.needsWrite()) {
                 dependencies.addChange(table, change);
+                if (!change.isDelete() && change.storedImage != null) {
+                    uniqueValues.addChange(table, change);
+                    getUpdateIds(table).set(change.id);
+                }
             }
         }
         dependencies.removeBlocked(changes);
@@ -104,11 +125,10 @@ final class GroupResolver {
         writeRemaining();
         if (!failedIds.isEmpty()) {
             displaceConflictingRows();
-            int writtenCount;
-            do {
-                writtenCount = writtenIds.cardinality();
-                writeRemaining();
-            } while (!failedIds.isEmpty() && writtenIds.cardinality() > writtenCount);
+            writeWhileProgressing();
+        }
+        if (!failedIds.isEmpty() && replaceCycles()) {
+            writeWhileProgressing();
         }
         // A failure may be due to a write that has to be undone anyway, so it counts only in a valid attempt.
         requireValidAttempt();
@@ -132,10 +152,32 @@ final class GroupResolver {
         requireValidAttempt();
     }
 
+    private BitSet getUpdateIds(BoundTable table) {
+        return updateIdsByTable.computeIfAbsent(table, _ -> new BitSet());
+    }
+
+    private void writeWhileProgressing() throws SQLException {
+        int writtenCount;
+        do {
+            writtenCount = writtenIds.cardinality();
+            writeRemaining();
+        } while (!failedIds.isEmpty() && writtenIds.cardinality() > writtenCount);
+    }
+
     /** Deletes go first, since they free unique values. */
     private void writeRemaining() throws SQLException {
         forEachActive(tables.reversed(), change -> change.isDelete() && !writtenIds.get(change.id), this::writeBatch);
-        forEachActive(tables, change -> !change.isDelete() && !writtenIds.get(change.id), this::writeBatch);
+        BitSet triedIds = (BitSet) writtenIds.clone();
+        for (BoundTable table : tables) {
+            pending.forEachActive(updateGraph.streamIds().filter(getUpdateIds(table)::get).filter(id -> !triedIds.get(id)), changes -> {
+                for (Change change : changes) {
+                    change.pendingCause = null;
+                    triedIds.set(change.id);
+                }
+                writeBatch(table, changes);
+            });
+            forEachActive(List.of(table), change -> !change.isDelete() && !triedIds.get(change.id), this::writeBatch);
+        }
         failedIds.andNot(dependencies.getBlockedIds());
     }
 
@@ -156,19 +198,50 @@ final class GroupResolver {
         dependencies.removeBlocked(refused);
     }
 
-    /** Frees the old unique values of each update that has met a conflict, because unique checks cannot be deferred. */
+    /** Frees the old unique values of each update that has met a conflict, unless it waits for a blocked one. */
     private void displaceConflictingRows() throws SQLException {
+        BitSet waitingIds = updateGraph.findWaiters(dependencies.getBlockedIds()::get);
         for (BoundTable table : tables) {
+            TemporaryValues temporaryValues = new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues);
             pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
                 List<Change> conflicting = Change.selectMatching(
                         batch,
                         change -> failedIds.get(change.id)
+                                && !waitingIds.get(change.id)
                                 && !change.isDelete()
                                 && change.storedImage != null
                                 && change.getPendingCause().state() == State.PARKED);
                 conflicting.forEach(change -> displacedIds.set(change.id));
-                TemporaryValues.writeTemporaryValues(writer, table, conflicting);
+                temporaryValues.writeTemporaryValues(conflicting);
             });
+        }
+    }
+
+    /** Replaces the rows of each cycle that temporary values have not resolved. Returns whether any was replaced. */
+    private boolean replaceCycles() throws SQLException {
+        int failedCount = failedIds.cardinality();
+        BitSet waitingIds = updateGraph.findWaiters(dependencies.getBlockedIds()::get);
+        List<int[]> failedCycles = updateGraph.listCycles().stream()
+                .map(cycle -> Arrays.stream(cycle).filter(failedIds::get).toArray())
+                .filter(cycle -> cycle.length > 1 && !waitingIds.get(cycle[0]))
+                .toList();
+        for (BoundTable table : tables) {
+            List<int[]> cycles = failedCycles.stream().filter(cycle -> getUpdateIds(table).get(cycle[0])).toList();
+            if (!cycles.isEmpty() && dialect.getRowStatements().canReplaceRows(table)) {
+                // The changes of a refused cycle keep the causes of their failed updates.
+                writer.isolateRefusals(cycles, part -> replaceRows(table, part.stream().flatMapToInt(Arrays::stream).toArray()), (_, _) -> {});
+            }
+        }
+        return failedIds.cardinality() < failedCount;
+    }
+
+    private void replaceRows(BoundTable table, int[] ids) throws SQLException {
+        dialect.getRowStatements().replaceRows(table, consumer -> pending.forEachActive(
+                Arrays.stream(ids), changes -> consumer.accept(table.createBatch(changes, Change::getImage))));
+        pending.forEachActive(Arrays.stream(ids), changes -> writer.checkWrites(table, changes));
+        for (int id : ids) {
+            failedIds.clear(id);
+            writtenIds.set(id);
         }
     }
 

@@ -1,5 +1,10 @@
 package dev.slicerelay.office.apply.rows;
 
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +47,8 @@ public final class PendingChanges implements AutoCloseable {
         ACTIVE
     }
 
+    static final int RETRY_BATCH_ROWS = 1024;
+
     private static final int MAX_BATCH_ROWS = 4096;
     private static final int MAX_BATCH_BYTES = 1024 * 1024;
     private static final int MAX_IDLE_PAGE_COUNT = 256;
@@ -49,9 +56,8 @@ public final class PendingChanges implements AutoCloseable {
     private static final String QUEUE_DEPENDENTS = SqlText.loadResource("queue-dependents");
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, image, stored_image, state, reason, coalesce(blocker, ''), definite FROM change ";
-    /** A change that waits for no other. Comparing ids makes one member of each cycle of blockers a root. */
-    private static final String IS_ROOT =
-            "NOT EXISTS (SELECT 1 FROM change b WHERE b.label = change.blocker AND b.id < change.id)";
+    /** The id of the other change for which a change waits, or NULL for a root. */
+    private static final String BLOCKER_ID = "(SELECT b.id FROM change b WHERE b.label = change.blocker AND b.id <> change.id)";
 
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
@@ -206,14 +212,70 @@ public final class PendingChanges implements AutoCloseable {
         getSession().executeUpdate(QUEUE_DEPENDENTS, Phase.QUEUED.ordinal());
     }
 
-    public void queueIndefiniteRoots() throws SQLException {
-        getSession()
-                .executeUpdate("UPDATE change SET phase = ? WHERE NOT definite AND " + IS_ROOT, Phase.QUEUED.ordinal());
+    /** Queues every change that a group may resolve: those with an indefinite cause, and those that block each other. */
+    public void queueIndefiniteChanges() throws SQLException {
+        getSession().executeUpdate("UPDATE change SET phase = ? WHERE NOT definite", Phase.QUEUED.ordinal());
+        for (int[] cycle : new ChangeGraph(readBlockerEdges()).listCycles()) {
+            queueChanges(cycle);
+        }
     }
 
-    /** Returns the next batch of definitely blocked changes that wait for no other change. */
-    public List<Change> readDefiniteRoots(int afterId) throws SQLException {
-        return readBatch("WHERE id > ? AND definite AND " + IS_ROOT + " ORDER BY id", afterId);
+    public void queueChanges(int[] ids) throws SQLException {
+        getSession().executeUpdate("UPDATE change SET phase = ? WHERE id IN (SELECT value FROM json_each(?))", Phase.QUEUED.ordinal(), Arrays.toString(ids));
+    }
+
+    /** Blocks {@code change} if it is queued with {@code reason}. */
+    void dequeueChange(Change change, String reason) throws SQLException {
+        getSession().executeUpdate("UPDATE change SET phase = ? WHERE id = ? AND phase = ? AND reason = ?", Phase.BLOCKED.ordinal(), change.id, Phase.QUEUED.ordinal(), reason);
+    }
+
+    public boolean exceedsRetryBatch() {
+        return Arrays.stream(committedCounts).sum() > RETRY_BATCH_ROWS;
+    }
+
+    /** Returns the next batch of changes that wait for no other change, or belong to one of {@code tables}. */
+    public List<Change> readRetryBatch(int afterId, List<Integer> tables) throws SQLException {
+        return readBatch(
+                "WHERE id > ? AND (table_index IN (SELECT value FROM json_each(?)) OR " + BLOCKER_ID + " IS NULL) ORDER BY id LIMIT ?",
+                afterId, tables.toString(), RETRY_BATCH_ROWS);
+    }
+
+    /** Returns those of {@code changes} that wait for no other change. */
+    List<Change> selectRoots(List<Change> changes) throws SQLException {
+        List<Change> roots = new ArrayList<>();
+        for (Change change : changes) {
+            if (getSession().queryLong("SELECT " + BLOCKER_ID + " FROM change WHERE id = ?", change.id) == 0) {
+                roots.add(change);
+            }
+        }
+        return roots;
+    }
+
+    /** Returns the tables in which a change is parked because of another row. */
+    List<Integer> listConflictTables() throws SQLException {
+        return getSession().queryList("SELECT DISTINCT table_index FROM change WHERE state = 'PARKED' AND NOT definite", result -> result.getInt(1));
+    }
+
+    BitSet listIds() throws SQLException {
+        return readIds("true");
+    }
+
+    BitSet listIndefiniteIds(State state) throws SQLException {
+        return readIds("state = '" + state + "' AND NOT definite");
+    }
+
+    private BitSet readIds(String condition) throws SQLException {
+        BitSet ids = new BitSet();
+        getSession().scanRows("SELECT id FROM change WHERE " + condition, result -> ids.set(result.getInt(1)));
+        return ids;
+    }
+
+    /** Returns a {@link ChangeGraph} edge from each change to the one that blocks it. */
+    LongStream readBlockerEdges() throws SQLException {
+        LongStream.Builder edges = LongStream.builder();
+        getSession().scanRows("SELECT c.id, b.id FROM change c CROSS JOIN change b ON b.label = c.blocker AND b.id <> c.id",
+                result -> edges.add(ChangeGraph.encodeEdge(result.getInt(1), result.getInt(2))));
+        return edges.build();
     }
 
     /** Adds the queued changes of {@code table} to the active group, and returns whether there were any. */
@@ -246,6 +308,22 @@ public final class PendingChanges implements AutoCloseable {
                 table,
                 phase,
                 consumer);
+    }
+
+    /** Visits the active changes among {@code ids}, in that order. */
+    void forEachActive(IntStream ids, SqlConsumer<List<Change>> consumer) throws SQLException {
+        for (PrimitiveIterator.OfInt iterator = ids.iterator(); iterator.hasNext(); ) {
+            List<Change> batch = new ArrayList<>();
+            long byteCount = 0;
+            while (batch.size() < MAX_BATCH_ROWS && byteCount < MAX_BATCH_BYTES && iterator.hasNext()) {
+                Change change = findFirst("WHERE id = ? AND phase = ?", iterator.nextInt(), Phase.ACTIVE.ordinal());
+                if (change != null) {
+                    byteCount += change.countImageBytes();
+                    batch.add(change);
+                }
+            }
+            consumer.accept(batch);
+        }
     }
 
     /** Removes the active group, which has been applied, and queues the changes that it blocked. */
@@ -378,8 +456,7 @@ public final class PendingChanges implements AutoCloseable {
                 .executeQuery()) {
             while (batch.size() < MAX_BATCH_ROWS && byteCount < MAX_BATCH_BYTES && result.next()) {
                 Change change = StateTables.readChange(result, UnaryOperator.identity());
-                byteCount += (change.image == null ? 0L : change.image.length)
-                        + (change.storedImage == null ? 0L : change.storedImage.length);
+                byteCount += change.countImageBytes();
                 batch.add(change);
             }
         }

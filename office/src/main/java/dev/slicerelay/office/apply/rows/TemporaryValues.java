@@ -1,5 +1,8 @@
 package dev.slicerelay.office.apply.rows;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
@@ -17,33 +20,66 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Frees a row's unique values by updating it to values that no other row has. Deleting and reinserting the row would
- * lose its local columns.
+ * Frees a row's unique values by updating it to values that no other row has or acquires. One instance serves one table.
  */
 final class TemporaryValues {
     private static final int MAX_ATTEMPT_COUNT = 16;
+    private static final int PART_ROW_COUNT = 64;
     private static final int FIRST_IDEOGRAPH = 0x4E00;
     private static final int IDEOGRAPH_COUNT = 20_000;
 
-    private TemporaryValues() {}
+    private final RowStatements statements;
+    private final ChangeWriter writer;
+    private final BoundTable table;
+    private final UniqueValues uniqueValues;
+
+    /** The first attempt that succeeded for the previous part, or -1 if none did. */
+    private int firstAttempt;
+
+    TemporaryValues(RowStatements statements, ChangeWriter writer, BoundTable table, UniqueValues uniqueValues) {
+        this.statements = statements;
+        this.writer = writer;
+        this.table = table;
+        this.uniqueValues = uniqueValues;
+    }
 
     /** Tries NULL, and then random values, until the local constraints accept one for each of {@code updates}. */
-    static void writeTemporaryValues(ChangeWriter writer, BoundTable table, List<Change> updates) throws SQLException {
-        List<Change> remaining = updates;
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !remaining.isEmpty(); attempt++) {
-            List<Change> temporary = new ArrayList<>();
-            for (Change update : remaining) {
-                temporary.add(createTemporaryUpdate(table, update, attempt));
+    void writeTemporaryValues(List<Change> updates) throws SQLException {
+        List<Change> refused = new ArrayList<>();
+        for (int start = 0; start < updates.size(); start += PART_ROW_COUNT) {
+            List<Change> part = new ArrayList<>(updates.subList(start, Math.min(start + PART_ROW_COUNT, updates.size())));
+            if (firstAttempt >= 0) {
+                int attempt = writeAttempts(part, firstAttempt);
+                if (attempt >= 0 || part.size() == PART_ROW_COUNT) {
+                    firstAttempt = attempt;
+                }
             }
-            writer.writeChanges(table, temporary);
-            remaining = IntStream.range(0, remaining.size())
-                    .filter(index -> !temporary.get(index).needsWrite())
-                    .mapToObj(remaining::get)
-                    .toList();
+            refused.addAll(part);
+        }
+        if (!refused.isEmpty()) {
+            statements.runWithoutChecks(() -> writeAttempts(refused, 0));
         }
     }
 
-    private static Change createTemporaryUpdate(BoundTable table, Change update, int attempt) {
+    /** Removes the updates that get a temporary value from {@code remaining}. Returns the first successful attempt, or -1. */
+    private int writeAttempts(List<Change> remaining, int startAttempt) throws SQLException {
+        int successfulAttempt = -1;
+        for (int offset = 0; offset < MAX_ATTEMPT_COUNT && !remaining.isEmpty(); offset++) {
+            int attempt = (startAttempt + offset) % MAX_ATTEMPT_COUNT;
+            List<Change> temporary = remaining.stream()
+                    .map(update -> createTemporaryUpdate(update, attempt))
+                    .filter(update -> !uniqueValues.takesAcquiredValue(table, update))
+                    .toList();
+            writer.writeChanges(table, temporary);
+            Set<Integer> writtenIds = temporary.stream().filter(Change::needsWrite).map(Change::getId).collect(Collectors.toSet());
+            if (remaining.removeIf(update -> writtenIds.contains(update.id)) && successfulAttempt < 0) {
+                successfulAttempt = attempt;
+            }
+        }
+        return successfulAttempt;
+    }
+
+    private Change createTemporaryUpdate(Change update, int attempt) {
         LocalTable local = table.getLocal();
         List<Column> columns = table.getTable().columns();
         BitSet changed = update.findChangedColumns(table);
@@ -75,6 +111,7 @@ final class TemporaryValues {
             }
         }
         Change temporary = new Change(update.table, update.key, image.finishRow());
+        temporary.id = update.id;
         temporary.storedImage = update.storedImage;
         return temporary;
     }

@@ -108,6 +108,16 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public void runWithoutChecks(SqlSession.SqlAction action) throws SQLException {
+        session.executeSql("PRAGMA ignore_check_constraints = ON");
+        try {
+            action.run();
+        } finally {
+            session.executeSql("PRAGMA ignore_check_constraints = OFF");
+        }
+    }
+
+    @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
         permit.admitDeletes(keys.size());
         boolean hasNull = false;
@@ -124,7 +134,7 @@ final class SqliteRowStatements implements RowStatements {
             Operation operation,
             List<Integer> columns,
             RowBatch rows,
-            ObjIntConsumer<String> consumer)
+            RefusalConsumer consumer)
             throws SQLException {
         if (operation != Operation.INSERT || table.getLocal().hasTriggers()) {
             return;
@@ -137,8 +147,8 @@ final class SqliteRowStatements implements RowStatements {
                     executeRange(session.prepareStatement(insert.sql), insert, rows, index, index + 1, 1);
                 } catch (SQLException e) {
                     switch (dialect.classifyError(e)) {
-                        case REFUSAL -> consumer.accept(dialect.describeError(e), index);
-                        case CONFLICT -> {}
+                        case REFUSAL -> consumer.accept(index, dialect.describeError(e), false);
+                        case CONFLICT -> consumer.accept(index, dialect.describeError(e), true);
                         case STATEMENT, TRANSIENT -> throw e;
                     }
                 }

@@ -45,6 +45,9 @@ class RandomDeliveryTest {
     /** The triggers that refuse rows also keep SQLite out of its bulk mode. */
     private boolean withTriggers;
 
+    /** Unrelated held rows, with which a retry takes several steps. */
+    private List<String> orphanRows = List.of();
+
     static Stream<Arguments> listSeeds() {
         int seedCount = Integer.getInteger("slicerelay.seeds", 12);
         return IntStream.range(0, seedCount)
@@ -59,6 +62,10 @@ class RandomDeliveryTest {
         try (TestOffice office = new TestOffice(engine, directory)) {
             withTriggers = seed % 3 != 1;
             installLocalObjects(office);
+            if (seed % 5 >= 3) {
+                orphanRows = IntStream.range(ID_COUNT, 1100).mapToObj(id -> "label|" + id + "|missing").toList();
+                office.deliverChanges(orphanRows.stream().map(row -> "+" + row).toList());
+            }
             for (int step = 1; step <= STEP_COUNT; step++) {
                 Map<String, String> before = readStoredRows(office);
                 boolean localChange = step % 10 == 0 || random.nextInt(4) == 0;
@@ -69,7 +76,7 @@ class RandomDeliveryTest {
                     office.restartOffice();
                 }
                 if (random.nextBoolean()) {
-                    assertThat(office.computeDifference(slice.values())).isEmpty();
+                    assertThat(office.computeDifference(Stream.concat(slice.values().stream(), orphanRows.stream()).toList())).isEmpty();
                 }
                 office.setLargeDeliveries(random.nextBoolean());
                 office.deliverChunks(generateDelivery(office, random));
@@ -77,6 +84,7 @@ class RandomDeliveryTest {
                 office.retryExceptions();
                 checkSafety(office);
                 checkJustification(office);
+                checkRetriesSettle(office);
             }
         }
     }
@@ -177,7 +185,7 @@ class RandomDeliveryTest {
                 .distinct()
                 .filter(key -> !Objects.equals(stored.get(key), slice.get(key)))
                 .toList();
-        assertThat(office.readEntries())
+        assertThat(readEntries(office))
                 .map(RandomDeliveryTest::formatKey)
                 .containsExactlyInAnyOrderElementsOf(differing);
     }
@@ -185,7 +193,7 @@ class RandomDeliveryTest {
     /** Each exception follows, through references or unique values, from a refusal or a local reference. */
     private void checkJustification(TestOffice office) throws SQLException {
         Map<String, String> stored = readStoredRows(office);
-        Set<String> unjustified = office.readEntries().stream()
+        Set<String> unjustified = readEntries(office).stream()
                 .map(RandomDeliveryTest::formatKey)
                 .collect(Collectors.toCollection(TreeSet::new));
         Deque<String> causes = unjustified.stream()
@@ -208,8 +216,25 @@ class RandomDeliveryTest {
         assertThat(unjustified)
                 .as(
                         "%s with refused %s, stored %s, slice %s",
-                        office.readEntries(), refusedKeys, stored.values(), slice.values())
+                        readEntries(office), refusedKeys, stored.values(), slice.values())
                 .isEmpty();
+    }
+
+    /** A retry may correct the reasons that the previous one has outdated, and the next one changes nothing. */
+    private void checkRetriesSettle(TestOffice office) {
+        office.retryExceptions();
+        long version = office.getDatabase().getExceptionVersion();
+        List<ExceptionEntry> entries = readEntries(office);
+        office.retryExceptions();
+        assertThat(readEntries(office)).isEqualTo(entries);
+        assertThat(office.getDatabase().getExceptionVersion()).as("%s", entries).isEqualTo(version);
+    }
+
+    private List<ExceptionEntry> readEntries(TestOffice office) {
+        Map<Boolean, List<ExceptionEntry>> entries = office.readEntries().stream()
+                .collect(Collectors.partitioningBy(entry -> Integer.parseInt(entry.key().getFirst()) < ID_COUNT));
+        assertThat(entries.get(false)).hasSameSizeAs(orphanRows);
+        return Objects.requireNonNull(entries.get(true));
     }
 
     private static String formatKey(ExceptionEntry entry) {

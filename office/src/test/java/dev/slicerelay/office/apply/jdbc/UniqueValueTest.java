@@ -1,0 +1,100 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deliveries in which rows take over each other's unique values. */
+class UniqueValueTest extends OfficeTestBase {
+    private static final int ROW_COUNT = 900;
+
+    @BeforeEach
+    void setSchema() {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; slot integer; code text"));
+    }
+
+    @Test
+    void permutesValuesWhenTheCheckLeavesNoTemporaryValue() throws SQLException {
+        createFullTable();
+        office.executeSql(
+                "CREATE TABLE note (item_id bigint REFERENCES item)",
+                "INSERT INTO note VALUES (1)",
+                "CREATE TABLE empty (item_id bigint REFERENCES item ON DELETE CASCADE)");
+
+        for (IntFunction<Integer> slotOf : List.<IntFunction<Integer>>of(
+                id -> id < 2 ? 1 - id : id,
+                id -> (id + 1) % ROW_COUNT,
+                id -> (ROW_COUNT - id) % ROW_COUNT,
+                id -> id * 7 % ROW_COUNT)) {
+            IntFunction<String> valuesOf = id -> slotOf.apply(id) + "|c" + slotOf.apply(slotOf.apply(id));
+            deliverRows("~", valuesOf);
+
+            assertThat(office.listExceptions()).isEmpty();
+            assertThat(office.queryRows("SELECT slot, code FROM item WHERE shelf = id ORDER BY id"))
+                    .isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(valuesOf).toList());
+        }
+        office.deliverChanges("~item|0|-1|c0");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|0");
+    }
+
+    @Test
+    void appliesValidSwapsBesideInvalidOnesAndNeverCascades() throws SQLException {
+        createFullTable();
+        office.executeSql("CREATE TABLE note (item_id bigint REFERENCES item ON DELETE CASCADE)", "INSERT INTO note VALUES (7)");
+        office.deliverChanges(
+                "~item|1|2|c1", "~item|2|1|c2", "~item|3|4|c3", "~item|4|3|c99", "~item|5|98|c5", "~item|6|7|c6", "~item|7|6|c7");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE slot <> id ORDER BY id"))
+                .isEqualTo(engine == TestOffice.Engine.SQLITE ? List.of("1", "2", "6", "7") : List.of("1", "2"));
+        assertThat(office.listExceptions()).contains("PARKED item|3", "PARKED item|4", "PARKED item|5");
+        assertThat(office.queryRows("SELECT * FROM note")).containsExactly("7");
+    }
+
+    @Test
+    void shiftsValuesWhenATriggerRefusesEveryTemporaryValue() throws SQLException {
+        deliverRows("+", id -> id + "|c");
+        office.executeSql("CREATE UNIQUE INDEX item_slot ON item (slot)");
+        office.addRefusal("item", "UPDATE", "new.slot IS DISTINCT FROM old.slot + 1");
+        deliverRows("~", id -> (id + 1) + "|c");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE slot = id + 1")).hasSize(ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(slot)", "(lower(code))", "(slot) WHERE code <> ''"})
+    void parksAChainBehindOneConflictUntilThatIsResolved(String index) throws SQLException {
+        deliverRows("+", id -> id + "|c" + id);
+        office.deliverChanges("+item|-1|" + ROW_COUNT + "|c" + ROW_COUNT);
+        office.executeSql("CREATE UNIQUE INDEX item_local ON item " + index);
+        deliverRows("~", id -> (id + 1) + "|C" + (id + 1));
+        office.retryExceptions();
+
+        assertThat(office.getDatabase().getReport().parkedCount()).isEqualTo(ROW_COUNT);
+        assertThat(office.queryRows("SELECT id FROM item WHERE slot = id AND code = 'c' || id")).hasSize(ROW_COUNT);
+
+        office.deliverChanges("-item|-1");
+        office.retryExceptions();
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE slot = id + 1")).hasSize(ROW_COUNT);
+    }
+
+    private void createFullTable() throws SQLException {
+        office.executeSql("CREATE TABLE item (id bigint PRIMARY KEY, slot integer NOT NULL UNIQUE CHECK (slot >= 0 AND slot < "
+                + ROW_COUNT + "), code text NOT NULL UNIQUE, shelf bigint UNIQUE)");
+        deliverRows("+", id -> id + "|c" + id);
+        office.executeSql("UPDATE item SET shelf = id");
+    }
+
+    private void deliverRows(String operation, IntFunction<String> valuesOf) {
+        office.deliverChanges(IntStream.range(0, ROW_COUNT)
+                .mapToObj(id -> operation + "item|" + id + "|" + valuesOf.apply(id))
+                .toList());
+    }
+}
