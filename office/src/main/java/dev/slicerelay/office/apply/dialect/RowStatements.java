@@ -1,18 +1,19 @@
 package dev.slicerelay.office.apply.dialect;
 
-import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
-import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 
 /** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
 public interface RowStatements {
@@ -37,6 +38,22 @@ public interface RowStatements {
     void guardReplicatedValues(List<BoundTable> tables) throws SQLException;
 
     int insertRows(BoundTable table, RowBatch rows) throws SQLException;
+
+    /** Inserts {@code rows} with an expression for each of some local columns, in which the input row has the alias {@code p}. */
+    int insertWithLocalValues(BoundTable table, Map<String, String> expressionsByColumn, RowBatch rows)
+            throws SQLException;
+
+    /** Returns the column list, {@code clause} and the select list of the statement of {@link #insertWithLocalValues}. */
+    static String formatInsertLists(BoundTable table, String clause, Map<String, String> expressionsByColumn) {
+        List<String> names = List.copyOf(expressionsByColumn.keySet());
+        String columns = SqlText.joinEach(table.getWritableColumns(), ", ", table::getSqlColumn);
+        return " (" + columns + ", " + SqlText.quoteNames(names) + ") " + clause + " SELECT " + columns + ", "
+                + String.join(", ", expressionsByColumn.values());
+    }
+
+    /** Evaluates {@code expression} for each of {@code rows}, whose {@code columns} it can read under the alias {@code p}. */
+    void evaluateExpression(String expression, List<Lookup.Match> columns, RowBatch rows, MatchConsumer consumer)
+            throws SQLException;
 
     /**
      * Inserts by the fastest means. A conflict or refusal may leave some or all of the rows uninserted
@@ -66,11 +83,7 @@ public interface RowStatements {
      * row. It changes nothing, and need not find every refusal. {@code columns} are those of an update.
      */
     default void probeRefusals(
-            BoundTable table,
-            Operation operation,
-            List<Integer> columns,
-            RowBatch rows,
-            RefusalConsumer consumer)
+            BoundTable table, Operation operation, List<Integer> columns, RowBatch rows, RefusalConsumer consumer)
             throws SQLException {}
 
     /**

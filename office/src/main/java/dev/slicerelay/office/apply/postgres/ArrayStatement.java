@@ -68,6 +68,20 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                 prefix, values, " WHERE " + formatEqualities(values, 0, values.size(), " AND ") + suffix);
     }
 
+    /** Appends to {@code select} the input under the alias {@code p}, with the names and types of the table's columns. */
+    static ArrayStatement createSelection(String select, List<Lookup.Match> values) {
+        return new ArrayStatement(
+                select + " FROM (SELECT "
+                        + SqlText.joinRange(
+                                values.size(),
+                                "",
+                                index -> formatValue(values, index) + " AS "
+                                        + values.get(index).expression() + ", ")
+                        + "_slicerelay_position FROM ",
+                values,
+                ") p");
+    }
+
     static ArrayStatement createQuery(Lookup lookup) {
         List<Lookup.Match> values = lookup.matches();
         return new ArrayStatement(

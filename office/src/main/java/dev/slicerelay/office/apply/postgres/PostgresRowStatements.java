@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.office.apply.sql.RejectedWriteException;
-import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
@@ -13,7 +11,9 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -130,11 +129,7 @@ final class PostgresRowStatements implements RowStatements {
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
     @Override
     public void probeRefusals(
-            BoundTable table,
-            Operation operation,
-            List<Integer> columns,
-            RowBatch rows,
-            RefusalConsumer consumer)
+            BoundTable table, Operation operation, List<Integer> columns, RowBatch rows, RefusalConsumer consumer)
             throws SQLException {
         ArrayStatement write = getWrite(table, operation, columns);
         SqlSession session = dialect.getSession();
@@ -155,6 +150,29 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public int insertWithLocalValues(BoundTable table, Map<String, String> expressionsByColumn, RowBatch rows)
+            throws SQLException {
+        insertedRowCount += rows.size();
+        return executeUpdate(
+                ArrayStatement.createSelection(
+                        "INSERT INTO " + table.getSqlName()
+                                + RowStatements.formatInsertLists(
+                                        table, "OVERRIDING SYSTEM VALUE", expressionsByColumn),
+                        table.matchColumns(
+                                BoundTable.listIndexes(table.getTable().columns()))),
+                rows);
+    }
+
+    @Override
+    public void evaluateExpression(String expression, List<Lookup.Match> columns, RowBatch rows, MatchConsumer consumer)
+            throws SQLException {
+        executeQuery(
+                ArrayStatement.createSelection("SELECT " + expression + ", _slicerelay_position", columns),
+                rows,
+                consumer);
+    }
+
+    @Override
     public int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows)
             throws SQLException {
         return executeUpdate(ArrayStatement.createJoin(prefix, matches, suffix), rows);
@@ -162,11 +180,14 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
+        executeQuery(ArrayStatement.createQuery(lookup), rows, consumer);
+    }
+
+    private void executeQuery(ArrayStatement query, RowBatch rows, MatchConsumer consumer) throws SQLException {
         if (rows.size() == 0) {
             return;
         }
-        try (ResultSet result =
-                bindArrays(ArrayStatement.createQuery(lookup), rows).executeQuery()) {
+        try (ResultSet result = bindArrays(query, rows).executeQuery()) {
             while (result.next()) {
                 consumer.accept(result.getInt("_slicerelay_position") - 1, result);
             }

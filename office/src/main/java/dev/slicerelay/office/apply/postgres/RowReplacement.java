@@ -33,8 +33,9 @@ final class RowReplacement {
 
     /** Returns the statement that adds rows to the temporary table. */
     ArrayStatement createStagingTable() throws SQLException {
-        session.executeSql("CREATE TABLE IF NOT EXISTS " + stagingName
-                + " ON COMMIT DROP AS SELECT tableoid AS _slicerelay_oid, ctid AS _slicerelay_ctid, " + columns + " FROM "
+        session.executeSql("CREATE TEMP TABLE IF NOT EXISTS " + stagingName
+                + " ON COMMIT DROP AS SELECT tableoid AS _slicerelay_oid, ctid AS _slicerelay_ctid, " + columns
+                + " FROM "
                 + table.getSqlName() + " WITH NO DATA");
         return ArrayStatement.createStagingInsert(table, stagingName);
     }
@@ -42,19 +43,23 @@ final class RowReplacement {
     /** Empties the temporary table, and returns the number of replaced rows. */
     int replaceStagedRows() throws SQLException {
         String isStaged = "p.tableoid = _slicerelay_oid AND p.ctid = _slicerelay_ctid";
-        for (String childQuery : session.queryList(DELETE_ACTION_QUERIES, result -> result.getString(1), table.getSqlName())) {
+        for (String childQuery :
+                session.queryList(DELETE_ACTION_QUERIES, result -> result.getString(1), table.getSqlName())) {
             if (session.hasRows("SELECT 1 FROM " + stagingName + ", " + table.getSqlName() + " p WHERE " + isStaged
                     + " AND EXISTS (" + childQuery + ")")) {
                 throw new RejectedWriteException("deleting the row would run the action of a foreign key");
             }
         }
-        return session.executeUpdate("WITH _slicerelay_staged AS (DELETE FROM " + stagingName
-                + " RETURNING *), _slicerelay_deleted AS (DELETE FROM " + table.getSqlName()
-                + " p USING _slicerelay_staged s WHERE " + isStaged + " RETURNING "
-                + SqlText.joinEach(table.getWritableColumns(), ", ", column -> "s." + table.getSqlColumn(column))
-                + formatLocalColumns() + ") INSERT INTO " + table.getSqlName() + " (" + columns + formatLocalColumns()
-                // The count completes the delete before the first insert.
-                + ") OVERRIDING SYSTEM VALUE SELECT * FROM _slicerelay_deleted WHERE (SELECT count(*) FROM _slicerelay_deleted) > 0");
+        return session.executeUpdate(
+                "WITH _slicerelay_staged AS (DELETE FROM " + stagingName
+                        + " RETURNING *), _slicerelay_deleted AS (DELETE FROM " + table.getSqlName()
+                        + " p USING _slicerelay_staged s WHERE " + isStaged + " RETURNING "
+                        + SqlText.joinEach(
+                                table.getWritableColumns(), ", ", column -> "s." + table.getSqlColumn(column))
+                        + formatLocalColumns() + ") INSERT INTO " + table.getSqlName() + " (" + columns
+                        + formatLocalColumns()
+                        // The count completes the delete before the first insert.
+                        + ") OVERRIDING SYSTEM VALUE SELECT * FROM _slicerelay_deleted WHERE (SELECT count(*) FROM _slicerelay_deleted) > 0");
     }
 
     private String formatLocalColumns() {

@@ -52,6 +52,10 @@ final class ChangeGraph {
         return (long) waiterId << Integer.SIZE | blockerId;
     }
 
+    static long reverseEdge(long edge) {
+        return Long.rotateLeft(edge, Integer.SIZE);
+    }
+
     static int getWaiterId(long edge) {
         return (int) (edge >> Integer.SIZE);
     }
@@ -71,7 +75,8 @@ final class ChangeGraph {
         for (int start = 0, end; start < order.length; start = end) {
             end = componentEnds.nextSetBit(start) + 1;
             if (end - start > 1) {
-                cycles.add(Arrays.stream(order, start, end).map(node -> ids[node]).toArray());
+                cycles.add(
+                        Arrays.stream(order, start, end).map(node -> ids[node]).toArray());
             }
         }
         return cycles;

@@ -179,8 +179,8 @@ public final class ChangeWriter {
                         write.operation(),
                         write.columns(),
                         write.createBatch(table),
-                        (index, message, isConflict) ->
-                                write.changes().get(index).pendingCause = PendingCause.forRefusal(message, !isConflict));
+                        (index, message, isConflict) -> write.changes().get(index).pendingCause =
+                                PendingCause.forRefusal(message, !isConflict));
             }
             isolateRefusals(
                     Change.selectMatching(changes, Change::needsWrite),
@@ -195,8 +195,8 @@ public final class ChangeWriter {
     }
 
     /** Runs {@code action} on ever smaller parts of {@code changes}, until each has succeeded or was refused alone. */
-    <T> void isolateRefusals(
-            List<T> changes, SqlConsumer<List<T>> action, BiConsumer<T, SQLException> onRefusal) throws SQLException {
+    <T> void isolateRefusals(List<T> changes, SqlConsumer<List<T>> action, BiConsumer<T, SQLException> onRefusal)
+            throws SQLException {
         SQLException error = changes.isEmpty() ? null : tryAction(() -> action.accept(changes));
         if (error == null) {
             return;
@@ -243,7 +243,7 @@ public final class ChangeWriter {
         for (Write write : writes) {
             RowBatch rows = write.createBatch(table);
             int count = switch (write.operation()) {
-                case INSERT -> statements.insertRows(table, rows);
+                case INSERT -> insertRows(table, write.changes());
                 case UPDATE -> statements.updateRows(table, write.columns(), rows);
                 case DELETE -> deleteRows(table, rows);
             };
@@ -273,13 +273,50 @@ public final class ChangeWriter {
     }
 
     private int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        if (localValues.findEntries(table, rows).isEmpty()) {
+            return statements.loadRows(table, rows, hasSecondaryIndexes);
+        }
+        // Only insertRows can give an identity column its saved value.
+        if (table.getLocalColumns().stream().anyMatch(column -> column.constantDefault() == null)) {
+            return 0;
+        }
         int rowCount = statements.loadRows(table, rows, hasSecondaryIndexes);
         if (rowCount == rows.size()) {
             restoreLocalValues(table, rows, _ -> {});
-        } else if (rowCount > 0 && !localValues.findEntries(table, rows).isEmpty()) {
+        } else if (rowCount > 0) {
             throw new RejectedWriteException("it is unknown which of the rows with saved local values were inserted");
         }
         return rowCount;
+    }
+
+    /** Inserts each row with its saved local values, so that triggers and constraints see them, or else without them. */
+    private int insertRows(BoundTable table, List<Change> changes) throws SQLException {
+        Map<Change, List<LocalValues.SavedColumn>> savedColumns = new LinkedHashMap<>();
+        localValues
+                .findEntries(table, table.createBatch(changes, Change::getImage))
+                .forEach((column, entries) -> entries.forEach(entry -> savedColumns
+                        .computeIfAbsent(changes.get(entry.rowIndex()), _ -> new ArrayList<>())
+                        .add(column)));
+        Map<List<LocalValues.SavedColumn>, List<Change>> groups = new LinkedHashMap<>();
+        savedColumns.forEach((change, columns) ->
+                groups.computeIfAbsent(columns, _ -> new ArrayList<>()).add(change));
+        for (Map.Entry<List<LocalValues.SavedColumn>, List<Change>> group : groups.entrySet()) {
+            isolateRefusals(
+                    group.getValue(),
+                    part -> {
+                        if (localValues.insertRows(table, group.getKey(), table.createBatch(part, Change::getImage))
+                                < part.size()) {
+                            throw RejectedWriteException.forIgnoredChange();
+                        }
+                        checkAfterWrite.run();
+                    },
+                    (change, _) -> savedColumns.remove(change));
+        }
+        List<Change> remaining = Change.selectMatching(changes, change -> !savedColumns.containsKey(change));
+        return savedColumns.size()
+                + (remaining.isEmpty()
+                        ? 0
+                        : statements.insertRows(table, table.createBatch(remaining, Change::getImage)));
     }
 
     /** Gives inserted {@code rows} their saved local values. A value that the database or {@code check} refuses stays saved. */

@@ -1,12 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import dev.slicerelay.office.apply.dialect.RowStatements;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.PrimitiveIterator;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -16,10 +9,14 @@ import dev.slicerelay.office.apply.rows.ReferenceChecker.Timing;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * Applies changes that can only succeed together: the rows of a cycle, swapped unique values, or a row that replaces
@@ -34,6 +31,9 @@ import java.util.function.Predicate;
  * cycle first get {@link TemporaryValues}, or else are replaced in one statement.
  */
 final class GroupResolver {
+    /** A chain that {@link UniqueValues} does not predict loses one row per attempt while its rows are displaced. */
+    private static final int MAX_DISPLACING_ATTEMPT_COUNT = 16;
+
     private final Dialect dialect;
     private final BoundSchema schema;
     private final PendingChanges pending;
@@ -46,6 +46,8 @@ final class GroupResolver {
 
     /** Which updates wait for which others to release a unique value. */
     private ChangeGraph updateGraph = new ChangeGraph(LongStream.empty());
+
+    private int attemptCount;
 
     /** The changes that the current attempt has completed. */
     private final BitSet writtenIds = new BitSet();
@@ -119,6 +121,7 @@ final class GroupResolver {
     }
 
     private void attemptGroup() throws SQLException {
+        attemptCount++;
         writtenIds.clear();
         failedIds.clear();
         displacedIds.clear();
@@ -169,13 +172,15 @@ final class GroupResolver {
         forEachActive(tables.reversed(), change -> change.isDelete() && !writtenIds.get(change.id), this::writeBatch);
         BitSet triedIds = (BitSet) writtenIds.clone();
         for (BoundTable table : tables) {
-            pending.forEachActive(updateGraph.streamIds().filter(getUpdateIds(table)::get).filter(id -> !triedIds.get(id)), changes -> {
-                for (Change change : changes) {
-                    change.pendingCause = null;
-                    triedIds.set(change.id);
-                }
-                writeBatch(table, changes);
-            });
+            pending.forEachActive(
+                    updateGraph.streamIds().filter(getUpdateIds(table)::get).filter(id -> !triedIds.get(id)),
+                    changes -> {
+                        for (Change change : changes) {
+                            change.pendingCause = null;
+                            triedIds.set(change.id);
+                        }
+                        writeBatch(table, changes);
+                    });
             forEachActive(List.of(table), change -> !change.isDelete() && !triedIds.get(change.id), this::writeBatch);
         }
         failedIds.andNot(dependencies.getBlockedIds());
@@ -200,14 +205,23 @@ final class GroupResolver {
 
     /** Frees the old unique values of each update that has met a conflict, unless it waits for a blocked one. */
     private void displaceConflictingRows() throws SQLException {
-        BitSet waitingIds = updateGraph.findWaiters(dependencies.getBlockedIds()::get);
+        BitSet candidateIds = new BitSet();
+        if (attemptCount <= MAX_DISPLACING_ATTEMPT_COUNT) {
+            candidateIds.or(failedIds);
+        } else {
+            updateGraph.listCycles().stream()
+                    .flatMapToInt(Arrays::stream)
+                    .filter(failedIds::get)
+                    .forEach(candidateIds::set);
+        }
+        candidateIds.andNot(updateGraph.findWaiters(dependencies.getBlockedIds()::get));
         for (BoundTable table : tables) {
-            TemporaryValues temporaryValues = new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues);
+            TemporaryValues temporaryValues =
+                    new TemporaryValues(dialect.getRowStatements(), writer, table, uniqueValues);
             pending.forEachInPhase(table.getIndex(), Phase.ACTIVE, batch -> {
                 List<Change> conflicting = Change.selectMatching(
                         batch,
-                        change -> failedIds.get(change.id)
-                                && !waitingIds.get(change.id)
+                        change -> candidateIds.get(change.id)
                                 && !change.isDelete()
                                 && change.storedImage != null
                                 && change.getPendingCause().state() == State.PARKED);
@@ -226,18 +240,29 @@ final class GroupResolver {
                 .filter(cycle -> cycle.length > 1 && !waitingIds.get(cycle[0]))
                 .toList();
         for (BoundTable table : tables) {
-            List<int[]> cycles = failedCycles.stream().filter(cycle -> getUpdateIds(table).get(cycle[0])).toList();
+            List<int[]> cycles = failedCycles.stream()
+                    .filter(cycle -> getUpdateIds(table).get(cycle[0]))
+                    .toList();
             if (!cycles.isEmpty() && dialect.getRowStatements().canReplaceRows(table)) {
                 // The changes of a refused cycle keep the causes of their failed updates.
-                writer.isolateRefusals(cycles, part -> replaceRows(table, part.stream().flatMapToInt(Arrays::stream).toArray()), (_, _) -> {});
+                writer.isolateRefusals(
+                        cycles,
+                        part -> replaceRows(
+                                table,
+                                part.stream().flatMapToInt(Arrays::stream).toArray()),
+                        (_, _) -> {});
             }
         }
         return failedIds.cardinality() < failedCount;
     }
 
     private void replaceRows(BoundTable table, int[] ids) throws SQLException {
-        dialect.getRowStatements().replaceRows(table, consumer -> pending.forEachActive(
-                Arrays.stream(ids), changes -> consumer.accept(table.createBatch(changes, Change::getImage))));
+        dialect.getRowStatements()
+                .replaceRows(
+                        table,
+                        consumer -> pending.forEachActive(
+                                Arrays.stream(ids),
+                                changes -> consumer.accept(table.createBatch(changes, Change::getImage))));
         pending.forEachActive(Arrays.stream(ids), changes -> writer.checkWrites(table, changes));
         for (int id : ids) {
             failedIds.clear(id);

@@ -98,7 +98,7 @@ public final class LocalValues {
                 && !listGroups(table.getTable()).isEmpty();
     }
 
-    /** Returns the entries of those of {@code rows} that the table has. */
+    /** Returns the entries for the keys of {@code rows}. */
     Map<SavedColumn, List<Entry>> findEntries(BoundTable table, RowBatch rows) throws SQLException {
         if (table.getLocalColumns().isEmpty()) {
             return Map.of();
@@ -111,34 +111,47 @@ public final class LocalValues {
             }
             for (LocalColumn column : table.getLocalColumns()) {
                 SavedColumn saved = new SavedColumn(table.getTable().getColumns(keyIndexes), column);
-                Lookup lookup = new Lookup(
+                statements.evaluateExpression(
                         formatEntryQuery("v.row_key", table, saved),
-                        table.getSqlName() + " AS p",
-                        matchKey(table),
-                        false);
-                statements.findMatches(lookup, rows, (index, result) -> {
-                    String rowKey = result.getString(1);
-                    if (rowKey != null) {
-                        entries.computeIfAbsent(saved, _ -> new ArrayList<>()).add(new Entry(index, rowKey));
-                    }
-                });
+                        table.matchColumns(keyIndexes),
+                        rows,
+                        (index, result) -> {
+                            String rowKey = result.getString(1);
+                            if (rowKey != null) {
+                                entries.computeIfAbsent(saved, _ -> new ArrayList<>())
+                                        .add(new Entry(index, rowKey));
+                            }
+                        });
             }
         }
         return entries;
     }
 
-    /** Moves the values of {@code entries}, which {@link #findEntries} has returned for {@code rows}, into the table. */
+    /** Inserts {@code rows}, each of which has an entry for each of {@code columns}, with the values of those entries. */
+    int insertRows(BoundTable table, List<SavedColumn> columns, RowBatch rows) throws SQLException {
+        Map<String, String> expressions = new LinkedHashMap<>();
+        columns.forEach(saved -> expressions.put(saved.column().name(), formatRestoredValue(table, saved)));
+        return statements.insertWithLocalValues(table, expressions, rows);
+    }
+
+    /** Deletes {@code entries} of the inserted {@code rows}, after writing each value that its row does not have yet. */
     void restoreEntries(BoundTable table, SavedColumn saved, List<Entry> entries, RowBatch rows) throws SQLException {
         LocalColumn column = saved.column();
-        int rowCount = statements.executeForMatches(
-                syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET " + SqlText.quoteName(column.name()) + " = "
-                        + syntax.formatRestoredValue(formatEntryQuery("v.value", table, saved), column) + " FROM ",
-                matchKey(table),
-                "",
-                new RowBatch(
-                        entries.size(), index -> rows.getRow(entries.get(index).rowIndex())));
-        if (rowCount < entries.size()) {
-            throw RejectedWriteException.forIgnoredChange();
+        RowBatch restored = new RowBatch(
+                entries.size(), index -> rows.getRow(entries.get(index).rowIndex()));
+        String differs = syntax.formatSavedValue(qualifyColumn(column.name()), column) + " IS DISTINCT FROM "
+                + formatEntryQuery("v.value", table, saved) + " OR NOT EXISTS " + formatEntryQuery("1", table, saved);
+        List<Integer> outdated = new ArrayList<>();
+        statements.findMatches(
+                new Lookup(differs, table.getSqlName() + " AS p", matchKey(table), false),
+                restored,
+                (index, result) -> {
+                    if (result.getBoolean(1)) {
+                        outdated.add(index);
+                    }
+                });
+        if (!outdated.isEmpty()) {
+            updateRows(table, saved, new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index))));
         }
         String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
         String keyColumns = formatKeyColumns(saved.key());
@@ -147,6 +160,27 @@ public final class LocalValues {
                     .addBatch();
         }
         session.prepareStatement(sql).executeBatch();
+    }
+
+    private void updateRows(BoundTable table, SavedColumn saved, RowBatch rows) throws SQLException {
+        String prefix = syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET "
+                + SqlText.quoteName(saved.column().name()) + " = " + formatRestoredValue(table, saved) + " FROM ";
+        try {
+            if (statements.executeForMatches(
+                            prefix, matchKey(table), " AND EXISTS " + formatEntryQuery("1", table, saved), rows)
+                    < rows.size()) {
+                throw RejectedWriteException.forIgnoredChange();
+            }
+        } catch (SQLException e) {
+            // An identity column cannot be updated.
+            throw dialect.classifyError(e) == Dialect.ErrorClass.STATEMENT
+                    ? new RejectedWriteException(dialect.describeError(e))
+                    : e;
+        }
+    }
+
+    private String formatRestoredValue(BoundTable table, SavedColumn saved) {
+        return syntax.formatRestoredValue(formatEntryQuery("v.value", table, saved), saved.column());
     }
 
     /** Makes the entries follow renamed tables and key columns, which may have swapped their names. */

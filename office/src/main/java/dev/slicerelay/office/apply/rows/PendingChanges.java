@@ -1,10 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import java.util.PrimitiveIterator;
-import java.util.stream.IntStream;
-import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,11 +15,15 @@ import dev.slicerelay.office.apply.sqlite.SqliteSessions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,8 @@ public final class PendingChanges implements AutoCloseable {
     private static final String SELECT_CHANGE =
             "SELECT id, table_index, row_key, image, stored_image, state, reason, coalesce(blocker, ''), definite FROM change ";
     /** The id of the other change for which a change waits, or NULL for a root. */
-    private static final String BLOCKER_ID = "(SELECT b.id FROM change b WHERE b.label = change.blocker AND b.id <> change.id)";
+    private static final String BLOCKER_ID =
+            "(SELECT b.id FROM change b WHERE b.label = change.blocker AND b.id <> change.id)";
 
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
@@ -221,12 +221,22 @@ public final class PendingChanges implements AutoCloseable {
     }
 
     public void queueChanges(int[] ids) throws SQLException {
-        getSession().executeUpdate("UPDATE change SET phase = ? WHERE id IN (SELECT value FROM json_each(?))", Phase.QUEUED.ordinal(), Arrays.toString(ids));
+        getSession()
+                .executeUpdate(
+                        "UPDATE change SET phase = ? WHERE id IN (SELECT value FROM json_each(?))",
+                        Phase.QUEUED.ordinal(),
+                        Arrays.toString(ids));
     }
 
     /** Blocks {@code change} if it is queued with {@code reason}. */
     void dequeueChange(Change change, String reason) throws SQLException {
-        getSession().executeUpdate("UPDATE change SET phase = ? WHERE id = ? AND phase = ? AND reason = ?", Phase.BLOCKED.ordinal(), change.id, Phase.QUEUED.ordinal(), reason);
+        getSession()
+                .executeUpdate(
+                        "UPDATE change SET phase = ? WHERE id = ? AND phase = ? AND reason = ?",
+                        Phase.BLOCKED.ordinal(),
+                        change.id,
+                        Phase.QUEUED.ordinal(),
+                        reason);
     }
 
     public boolean exceedsRetryBatch() {
@@ -236,8 +246,11 @@ public final class PendingChanges implements AutoCloseable {
     /** Returns the next batch of changes that wait for no other change, or belong to one of {@code tables}. */
     public List<Change> readRetryBatch(int afterId, List<Integer> tables) throws SQLException {
         return readBatch(
-                "WHERE id > ? AND (table_index IN (SELECT value FROM json_each(?)) OR " + BLOCKER_ID + " IS NULL) ORDER BY id LIMIT ?",
-                afterId, tables.toString(), RETRY_BATCH_ROWS);
+                "WHERE id > ? AND (table_index IN (SELECT value FROM json_each(?)) OR " + BLOCKER_ID
+                        + " IS NULL) ORDER BY id LIMIT ?",
+                afterId,
+                tables.toString(),
+                RETRY_BATCH_ROWS);
     }
 
     /** Returns those of {@code changes} that wait for no other change. */
@@ -253,7 +266,10 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Returns the tables in which a change is parked because of another row. */
     List<Integer> listConflictTables() throws SQLException {
-        return getSession().queryList("SELECT DISTINCT table_index FROM change WHERE state = 'PARKED' AND NOT definite", result -> result.getInt(1));
+        return getSession()
+                .queryList(
+                        "SELECT DISTINCT table_index FROM change WHERE state = 'PARKED' AND NOT definite",
+                        result -> result.getInt(1));
     }
 
     BitSet listIds() throws SQLException {
@@ -273,8 +289,10 @@ public final class PendingChanges implements AutoCloseable {
     /** Returns a {@link ChangeGraph} edge from each change to the one that blocks it. */
     LongStream readBlockerEdges() throws SQLException {
         LongStream.Builder edges = LongStream.builder();
-        getSession().scanRows("SELECT c.id, b.id FROM change c CROSS JOIN change b ON b.label = c.blocker AND b.id <> c.id",
-                result -> edges.add(ChangeGraph.encodeEdge(result.getInt(1), result.getInt(2))));
+        getSession()
+                .scanRows(
+                        "SELECT c.id, b.id FROM change c CROSS JOIN change b ON b.label = c.blocker AND b.id <> c.id",
+                        result -> edges.add(ChangeGraph.encodeEdge(result.getInt(1), result.getInt(2))));
         return edges.build();
     }
 

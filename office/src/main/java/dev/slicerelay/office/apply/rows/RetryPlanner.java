@@ -23,7 +23,8 @@ public final class RetryPlanner {
     public int retryBatch(ChangeApplier applier, int afterId) throws SQLException {
         List<Change> changes = pending.readRetryBatch(afterId, conflictTables);
         for (int table : conflictTables) {
-            applier.recordUniqueValues(table, Change.selectMatching(changes, change -> change.table == table), uniqueValues);
+            applier.recordUniqueValues(
+                    table, Change.selectMatching(changes, change -> change.table == table), uniqueValues);
         }
         applier.retryChanges(pending.selectRoots(changes));
         return changes.isEmpty() ? 0 : changes.getLast().id;
@@ -31,7 +32,9 @@ public final class RetryPlanner {
 
     /** Adds the tables whose first conflict the pass has found. Returns true if there is one, whose changes are still to be read. */
     public boolean addNewConflictTables() throws SQLException {
-        return conflictTables.addAll(pending.listConflictTables().stream().filter(table -> !conflictTables.contains(table)).toList());
+        return conflictTables.addAll(pending.listConflictTables().stream()
+                .filter(table -> !conflictTables.contains(table))
+                .toList());
     }
 
     /** Returns the ids of the changes that wait for one that the pass has applied, and then batches of whole cycles. */
@@ -41,13 +44,16 @@ public final class RetryPlanner {
         BitSet pendingIds = pending.listIds();
         LongStream.Builder edges = LongStream.builder();
         pending.readBlockerEdges().forEach(edges);
-        uniqueValues.streamEdges().filter(edge -> conflictIds.get(ChangeGraph.getWaiterId(edge))).forEach(edge -> {
-            edges.add(edge);
-            // A retained row can release a referenced value to the row that acquires it.
-            if (retainedIds.get(ChangeGraph.getBlockerId(edge))) {
-                edges.add(ChangeGraph.encodeEdge(ChangeGraph.getBlockerId(edge), ChangeGraph.getWaiterId(edge)));
-            }
-        });
+        uniqueValues
+                .streamEdges()
+                .filter(edge -> conflictIds.get(ChangeGraph.getWaiterId(edge)))
+                .forEach(edge -> {
+                    edges.add(edge);
+                    // A retained row can release a referenced value to the row that acquires it.
+                    if (retainedIds.get(ChangeGraph.getBlockerId(edge))) {
+                        edges.add(ChangeGraph.reverseEdge(edge));
+                    }
+                });
         ChangeGraph graph = new ChangeGraph(edges.build());
         List<int[]> groups = new ArrayList<>();
         BitSet group = graph.findWaiters(id -> !pendingIds.get(id));

@@ -1,8 +1,5 @@
 package dev.slicerelay.office.apply.rows;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
@@ -10,14 +7,16 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.RowStatements;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * Frees a row's unique values by updating it to values that no other row has or acquires. One instance serves one table.
@@ -47,7 +46,8 @@ final class TemporaryValues {
     void writeTemporaryValues(List<Change> updates) throws SQLException {
         List<Change> refused = new ArrayList<>();
         for (int start = 0; start < updates.size(); start += PART_ROW_COUNT) {
-            List<Change> part = new ArrayList<>(updates.subList(start, Math.min(start + PART_ROW_COUNT, updates.size())));
+            List<Change> part =
+                    new ArrayList<>(updates.subList(start, Math.min(start + PART_ROW_COUNT, updates.size())));
             if (firstAttempt >= 0) {
                 int attempt = writeAttempts(part, firstAttempt);
                 if (attempt >= 0 || part.size() == PART_ROW_COUNT) {
@@ -71,7 +71,10 @@ final class TemporaryValues {
                     .filter(update -> !uniqueValues.takesAcquiredValue(table, update))
                     .toList();
             writer.writeChanges(table, temporary);
-            Set<Integer> writtenIds = temporary.stream().filter(Change::needsWrite).map(Change::getId).collect(Collectors.toSet());
+            Set<Integer> writtenIds = temporary.stream()
+                    .filter(Change::needsWrite)
+                    .map(Change::getId)
+                    .collect(Collectors.toSet());
             if (remaining.removeIf(update -> writtenIds.contains(update.id)) && successfulAttempt < 0) {
                 successfulAttempt = attempt;
             }

@@ -110,7 +110,8 @@ final class UniqueValues {
             }
             if (index.unique() && columns.size() < index.columns().size()) {
                 for (int column : table.getWritableColumns()) {
-                    keys.add(new UniqueKey(Stream.concat(columns.stream(), Stream.of(column)).toList(), true));
+                    keys.add(new UniqueKey(
+                            Stream.concat(columns.stream(), Stream.of(column)).toList(), true));
                 }
             }
         }

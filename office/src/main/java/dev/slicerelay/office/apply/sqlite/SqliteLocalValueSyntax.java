@@ -22,6 +22,8 @@ final class SqliteLocalValueSyntax implements LocalValueSyntax {
         String text = "iif(typeof(" + expression + ") = 'blob', '\\x' || lower(hex(" + expression + ")), CAST("
                 + expression + " AS TEXT))";
         return switch (kind) {
+            // Affinity may store a bound 1.0 as 1, or the reverse.
+            case INTEGER, BOOLEAN, REAL, DOUBLE, DECIMAL, NUMERIC -> "rtrim(replace(" + text + " || ' ', '.0 ', ''))";
             case PADDED_TEXT -> "rtrim(" + text + ")";
             case TIMESTAMP, TIMESTAMPTZ -> "replace(rtrim(" + text + ", 'Z'), 'T00:00:00.000000', '')";
             default -> text;

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreStatement;
 
@@ -130,11 +129,7 @@ final class SqliteRowStatements implements RowStatements {
     /** Without triggers, an insert that violates a constraint has no effect, so the rows can share one savepoint. */
     @Override
     public void probeRefusals(
-            BoundTable table,
-            Operation operation,
-            List<Integer> columns,
-            RowBatch rows,
-            RefusalConsumer consumer)
+            BoundTable table, Operation operation, List<Integer> columns, RowBatch rows, RefusalConsumer consumer)
             throws SQLException {
         if (operation != Operation.INSERT || table.getLocal().hasTriggers()) {
             return;
@@ -160,15 +155,43 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public int insertWithLocalValues(BoundTable table, Map<String, String> expressionsByColumn, RowBatch rows)
+            throws SQLException {
+        List<Lookup.Match> columns =
+                table.matchColumns(BoundTable.listIndexes(table.getTable().columns()));
+        return executeEach(
+                (alwaysAborting || TableStatements.hasConflictClause(table.getLocal())
+                                ? "INSERT OR ABORT INTO "
+                                : "INSERT INTO ")
+                        + table.getSqlName()
+                        + RowStatements.formatInsertLists(table, "", expressionsByColumn)
+                        + formatInput(columns),
+                table.getIndex(),
+                columns,
+                rows);
+    }
+
+    @Override
+    public void evaluateExpression(String expression, List<Lookup.Match> columns, RowBatch rows, MatchConsumer consumer)
+            throws SQLException {
+        queryEach("SELECT " + expression + formatInput(columns), columns, rows, consumer);
+    }
+
+    @Override
     public int executeForMatches(String prefix, List<Lookup.Match> matches, String suffix, RowBatch rows)
             throws SQLException {
-        PreparedStatement statement = session.prepareStatement(
-                prefix + "(SELECT NULL AS _slicerelay_input)" + formatCondition(matches) + suffix);
+        return executeEach(
+                prefix + "(SELECT NULL AS _slicerelay_input)" + formatCondition(matches) + suffix, -1, matches, rows);
+    }
+
+    /** {@code tableIndex} is that of {@link SqliteTriggerGuard#beginStatement}. */
+    private int executeEach(String sql, int tableIndex, List<Lookup.Match> matches, RowBatch rows) throws SQLException {
+        PreparedStatement statement = session.prepareStatement(sql);
         int rowCount = 0;
-        guard.beginStatement(-1);
         try {
             for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
                 bindMatches(statement, matches, rows.getRow(rowIndex));
+                guard.beginStatement(tableIndex);
                 rowCount += statement.executeUpdate();
             }
         } finally {
@@ -189,10 +212,23 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
-        PreparedStatement statement = session.prepareStatement("SELECT " + lookup.outputs() + " FROM " + lookup.from()
-                + formatCondition(lookup.matches()) + " LIMIT 1");
+        queryEach(
+                "SELECT " + lookup.outputs() + " FROM " + lookup.from() + formatCondition(lookup.matches())
+                        + " LIMIT 1",
+                lookup.matches(),
+                rows,
+                consumer);
+    }
+
+    private static String formatInput(List<Lookup.Match> columns) {
+        return " FROM (SELECT " + SqlText.joinEach(columns, ", ", column -> "? AS " + column.expression()) + ") p";
+    }
+
+    private void queryEach(String sql, List<Lookup.Match> matches, RowBatch rows, MatchConsumer consumer)
+            throws SQLException {
+        PreparedStatement statement = session.prepareStatement(sql);
         for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
-            bindMatches(statement, lookup.matches(), rows.getRow(rowIndex));
+            bindMatches(statement, matches, rows.getRow(rowIndex));
             try (ResultSet result = statement.executeQuery()) {
                 if (result.next()) {
                     consumer.accept(rowIndex, result);

@@ -49,7 +49,7 @@ class LocalValueTest extends OfficeTestBase {
         office.setSchema(
                 TestSchemas.parseSchema(
                         "item: a bytea key; b character(3) key; c timestamp with time zone key; d numeric(10,2) key; e text key"));
-        String key = "item|\\x00ff|x  |2024-02-29 00:00:00+00|1.50|\"é\\";
+        String key = "item|\\x00ff|x  |2024-02-29 00:00:00+00|2.00|\"é\\";
         office.deliverChanges("+" + key);
         office.executeSql(
                 "ALTER TABLE item ADD photo bytea",
@@ -123,6 +123,25 @@ class LocalValueTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT count(*) FROM item WHERE note = id"))
                 .containsExactly("10000");
+    }
+
+    @Test
+    void restoresValuesThatNoUpdateCanWrite() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.executeSql("CREATE TABLE item (id bigint PRIMARY KEY, note text, number bigint "
+                + (engine == TestOffice.Engine.SQLITE ? "DEFAULT (random()))" : "GENERATED ALWAYS AS IDENTITY)"));
+        office.deliverChanges("+item|1", "+item|2");
+        office.executeSql("UPDATE item SET note = 'mine' WHERE id = 2");
+        List<String> expected = office.queryRows("SELECT * FROM item ORDER BY id");
+        auditOffice();
+        office.deliverChanges("-item|1", "-item|2");
+        office.deliverChanges("+item|1", "+item|2");
+        office.addRefusal("item", "UPDATE", "true");
+        office.deliverChanges("-item|1", "-item|2");
+        office.deliverChanges("+item|1", "+item|2");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).isEqualTo(expected);
+        assertThat(office.queryRows(SELECT_SAVED)).isEmpty();
     }
 
     @Test

@@ -63,7 +63,9 @@ class RandomDeliveryTest {
             withTriggers = seed % 3 != 1;
             installLocalObjects(office);
             if (seed % 5 >= 3) {
-                orphanRows = IntStream.range(ID_COUNT, 1100).mapToObj(id -> "label|" + id + "|missing").toList();
+                orphanRows = IntStream.range(ID_COUNT, 1100)
+                        .mapToObj(id -> "label|" + id + "|missing")
+                        .toList();
                 office.deliverChanges(orphanRows.stream().map(row -> "+" + row).toList());
             }
             for (int step = 1; step <= STEP_COUNT; step++) {
@@ -76,7 +78,9 @@ class RandomDeliveryTest {
                     office.restartOffice();
                 }
                 if (random.nextBoolean()) {
-                    assertThat(office.computeDifference(Stream.concat(slice.values().stream(), orphanRows.stream()).toList())).isEmpty();
+                    assertThat(office.computeDifference(Stream.concat(slice.values().stream(), orphanRows.stream())
+                                    .toList()))
+                            .isEmpty();
                 }
                 office.setLargeDeliveries(random.nextBoolean());
                 office.deliverChunks(generateDelivery(office, random));
@@ -232,7 +236,8 @@ class RandomDeliveryTest {
 
     private List<ExceptionEntry> readEntries(TestOffice office) {
         Map<Boolean, List<ExceptionEntry>> entries = office.readEntries().stream()
-                .collect(Collectors.partitioningBy(entry -> Integer.parseInt(entry.key().getFirst()) < ID_COUNT));
+                .collect(Collectors.partitioningBy(
+                        entry -> Integer.parseInt(entry.key().getFirst()) < ID_COUNT));
         assertThat(entries.get(false)).hasSameSizeAs(orphanRows);
         return Objects.requireNonNull(entries.get(true));
     }

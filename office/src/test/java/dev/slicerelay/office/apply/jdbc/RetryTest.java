@@ -91,7 +91,8 @@ class RetryTest extends OfficeTestBase {
     private void assertRetryCommitsNothing() throws SQLException {
         List<String> expected = office.queryRows("SELECT commit_count FROM _slicerelay_state");
         office.retryExceptions();
-        assertThat(office.queryRows("SELECT commit_count FROM _slicerelay_state")).isEqualTo(expected);
+        assertThat(office.queryRows("SELECT commit_count FROM _slicerelay_state"))
+                .isEqualTo(expected);
     }
 
     private void deliverRows(int rowCount, IntFunction<String> changeOf) {

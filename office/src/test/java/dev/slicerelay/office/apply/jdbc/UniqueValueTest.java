@@ -47,9 +47,16 @@ class UniqueValueTest extends OfficeTestBase {
     @Test
     void appliesValidSwapsBesideInvalidOnesAndNeverCascades() throws SQLException {
         createFullTable();
-        office.executeSql("CREATE TABLE note (item_id bigint REFERENCES item ON DELETE CASCADE)", "INSERT INTO note VALUES (7)");
+        office.executeSql(
+                "CREATE TABLE note (item_id bigint REFERENCES item ON DELETE CASCADE)", "INSERT INTO note VALUES (7)");
         office.deliverChanges(
-                "~item|1|2|c1", "~item|2|1|c2", "~item|3|4|c3", "~item|4|3|c99", "~item|5|98|c5", "~item|6|7|c6", "~item|7|6|c7");
+                "~item|1|2|c1",
+                "~item|2|1|c2",
+                "~item|3|4|c3",
+                "~item|4|3|c99",
+                "~item|5|98|c5",
+                "~item|6|7|c6",
+                "~item|7|6|c7");
 
         assertThat(office.queryRows("SELECT id FROM item WHERE slot <> id ORDER BY id"))
                 .isEqualTo(engine == TestOffice.Engine.SQLITE ? List.of("1", "2", "6", "7") : List.of("1", "2"));
@@ -77,7 +84,8 @@ class UniqueValueTest extends OfficeTestBase {
         office.retryExceptions();
 
         assertThat(office.getDatabase().getReport().parkedCount()).isEqualTo(ROW_COUNT);
-        assertThat(office.queryRows("SELECT id FROM item WHERE slot = id AND code = 'c' || id")).hasSize(ROW_COUNT);
+        assertThat(office.queryRows("SELECT id FROM item WHERE slot = id AND code = 'c' || id"))
+                .hasSize(ROW_COUNT);
 
         office.deliverChanges("-item|-1");
         office.retryExceptions();
@@ -86,8 +94,9 @@ class UniqueValueTest extends OfficeTestBase {
     }
 
     private void createFullTable() throws SQLException {
-        office.executeSql("CREATE TABLE item (id bigint PRIMARY KEY, slot integer NOT NULL UNIQUE CHECK (slot >= 0 AND slot < "
-                + ROW_COUNT + "), code text NOT NULL UNIQUE, shelf bigint UNIQUE)");
+        office.executeSql(
+                "CREATE TABLE item (id bigint PRIMARY KEY, slot integer NOT NULL UNIQUE CHECK (slot >= 0 AND slot < "
+                        + ROW_COUNT + "), code text NOT NULL UNIQUE, shelf bigint UNIQUE)");
         deliverRows("+", id -> id + "|c" + id);
         office.executeSql("UPDATE item SET shelf = id");
     }

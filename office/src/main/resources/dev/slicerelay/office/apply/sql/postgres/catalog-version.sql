@@ -1,9 +1,12 @@
 -- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, a rule,
--- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten or one of its columns changes; and
+-- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten or its columns or unique indexes change; and
 -- whether any constraint is deferred only on request.
 SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
         + (SELECT coalesce(sum(coalesce(pg_relation_filenode(tgrelid)::bigint, 0)
                 + (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = own.tgrelid AND attnum > 0)
+                + (SELECT coalesce(sum(indexrelid::bigint), 0) FROM pg_index
+                    WHERE indrelid = own.tgrelid AND indisunique AND indisvalid AND NOT indisprimary
+                        AND (SELECT NOT starts_with(relname, '_slicerelay_') FROM pg_class WHERE oid = indexrelid))
                 + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal
                     AND tgname !~ '^.?_slicerelay_(guard|truncate)$')), 0)
             FROM pg_trigger own WHERE tgname = '_slicerelay_notify')
