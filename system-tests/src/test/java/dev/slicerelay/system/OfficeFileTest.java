@@ -94,13 +94,13 @@ class OfficeFileTest {
 
         Files.delete(Path.of(office.getDatabase().getTarget() + "-wal"));
         Files.delete(Path.of(office.getDatabase().getTarget() + "-shm"));
-        office.getDatabase().execute("CREATE TABLE sale AS SELECT 7 AS id");
+        office.getDatabase().execute("CREATE TABLE receipt AS SELECT 7 AS id");
         fixture.commitSql("UPDATE customer SET branch_id = 1");
         assertThat(office.awaitExit()).isEqualTo(1);
 
         office.start();
         fixture.awaitExactSlices();
-        assertThat(office.getDatabase().queryLong("SELECT id FROM sale")).isEqualTo(7);
+        assertThat(office.getDatabase().queryLong("SELECT id FROM receipt")).isEqualTo(7);
     }
 
     @Test

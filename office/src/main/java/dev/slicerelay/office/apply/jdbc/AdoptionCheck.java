@@ -16,9 +16,9 @@ import java.util.List;
 final class AdoptionCheck {
     /** What a database contains before the office writes to it. */
     enum Content {
-        /** No table. */
-        EMPTY,
-        /** Tables, but no delivery. Whether they conflict is unknown until a relay sends the schema. */
+        /** Tables, but none of ours. Whether they conflict is unknown until a relay sends the schema. */
+        UNCLAIMED,
+        /** No table at all, or our state before its first delivery. */
         UNDELIVERED,
         /** A delivery. */
         DELIVERED
@@ -29,8 +29,11 @@ final class AdoptionCheck {
     /** Throws {@link ConfigurationException} if another installation than {@code sourceId} has delivered to this office. */
     static Content checkInstallation(Backend backend, String officeId, String sourceId) {
         try (Dialect reader = backend.openReader()) {
-            if (!reader.hasStateTable() || !reader.getSession().hasRows("SELECT 1 FROM _slicerelay_schema")) {
-                return reader.readCatalog().isEmpty() ? Content.EMPTY : Content.UNDELIVERED;
+            if (!reader.hasStateTable()) {
+                return reader.readCatalog().isEmpty() ? Content.UNDELIVERED : Content.UNCLAIMED;
+            }
+            if (!reader.getSession().hasRows("SELECT 1 FROM _slicerelay_schema")) {
+                return Content.UNDELIVERED;
             }
             List<String> otherIds = reader.getSession()
                     .queryList(

@@ -54,7 +54,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     void forbidAdoption() {
         AdoptionCheck.Content content = AdoptionCheck.checkInstallation(backend, officeId, sourceId);
         requiresEmptyTables = content != AdoptionCheck.Content.DELIVERED;
-        isWriterDeferred = content == AdoptionCheck.Content.UNDELIVERED;
+        isWriterDeferred = content == AdoptionCheck.Content.UNCLAIMED;
     }
 
     private void checkAdoption(Schema schema) {
