@@ -70,9 +70,10 @@ final class RelayCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         RelayOptions options = new RelayOptions(
                 sourceOption.getUrl(), listen, advertised, dataDirectory, http, logRetention, journalRetention);
-        try (HeapShrinker _ = new HeapShrinker();
+        try (ThreadFailureHandler failureHandler = new ThreadFailureHandler();
+                HeapShrinker _ = new HeapShrinker();
                 RelayNode relay = RelayNode.start(options);
-                ShutdownHook _ = new ShutdownHook(relay::close)) {
+                ShutdownHook _ = new ShutdownHook(failureHandler.closeBefore(relay::close))) {
             relay.awaitTermination();
         }
         return ExitCode.OK;

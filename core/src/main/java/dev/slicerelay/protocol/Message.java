@@ -25,6 +25,8 @@ public sealed interface Message {
      * @param transferId the delivery that the office has partly spooled, else its last inspection since its last commit, or 0
      * @param spooledChunkCount the number of chunks of that delivery in the spool
      * @param processId differs between two runs of an office, or is 0
+     * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
+     *     {@link #UNKNOWN_ACCEPTANCE}
      */
     record Hello(
             String officeId,
@@ -34,8 +36,11 @@ public sealed interface Message {
             long transferId,
             int spooledChunkCount,
             long processId,
-            Availability availability)
+            Availability availability, long acceptedMicros)
             implements Message {
+        /** Later than every acceptance, so that it causes no history to supersede the office's position. */
+        public static final long UNKNOWN_ACCEPTANCE = Long.MAX_VALUE;
+
         /** Whether the office can receive deliveries. If not, the relay publishes the report's error and rejects it. */
         public enum Availability {
             AVAILABLE,
@@ -52,7 +57,7 @@ public sealed interface Message {
                 long schemaHash,
                 long transferId,
                 int spooledChunkCount) {
-            this(officeId, secret, report, schemaHash, transferId, spooledChunkCount, 0, Availability.AVAILABLE);
+            this(officeId, secret, report, schemaHash, transferId, spooledChunkCount, 0, Availability.AVAILABLE, UNKNOWN_ACCEPTANCE);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -65,12 +70,21 @@ public sealed interface Message {
                     0,
                     0,
                     0,
-                    availability);
+                    availability, UNKNOWN_ACCEPTANCE);
         }
     }
 
-    /** Asks whether a relay has been ready for the last {@code minReadyMillis}. It answers {@link Heartbeat} and closes. */
-    record Probe(int minReadyMillis) implements Message {}
+
+    /**
+     * Asks whether a relay has been ready for the last {@code minReadyMillis}, in a history whose {@link
+     * Welcome#acceptedMicros} is at least {@code minAcceptedMicros}. It answers {@link Heartbeat} and closes.
+     */
+    record Probe(int minReadyMillis, long minAcceptedMicros) implements Message {
+        /** Creates a probe for a relay of any history. */
+        public Probe(int minReadyMillis) {
+            this(minReadyMillis, 0);
+        }
+    }
 
     /** An operator's command as JSON. The relay answers with {@link AdminResponse}s. */
     record AdminRequest(byte[] secret, String json) implements Message {}
@@ -83,8 +97,14 @@ public sealed interface Message {
      * the next delivery.
      *
      * @param schema null if the office's stored schema is current
+     * @param acceptedMicros when an operator last accepted the relay's history, or 0
      */
-    record Welcome(@Nullable Schema schema) implements Message {}
+    record Welcome(@Nullable Schema schema, long acceptedMicros) implements Message {
+        /** Creates the message of a relay whose history no operator has had to accept. */
+        public Welcome(@Nullable Schema schema) {
+            this(schema, 0);
+        }
+    }
 
     /** Precedes the closing of a connection by the relay. */
     record Rejection(Reason reason, String detail) implements Message {

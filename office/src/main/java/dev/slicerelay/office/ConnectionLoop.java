@@ -146,16 +146,16 @@ final class ConnectionLoop {
         Endpoint relay = connection.relay();
         long startMillis = getMonotonicMillis();
         int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
-        FailoverPolicy policy = new FailoverPolicy(
+        HistorySearch historySearch = new HistorySearch(
                 relays,
                 relay,
-                failbackMillis,
                 (probed, sticky, probe, attemptCount) ->
                         tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount));
+        FailoverPolicy policy = new FailoverPolicy(relays, relay, failbackMillis, historySearch.createFailoverProber());
         policy.setAwaitingSwitch(relay.equals(switchingRelay));
         switchingRelay = null;
         while (isRunning()) {
-            receiveMessage(connection, policy);
+            receiveMessage(connection, policy, historySearch);
             long nowMillis = getMonotonicMillis();
             if (nowMillis - startMillis >= STABLE_FAILBACK_MILLIS && relay.equals(relays.getFirst())) {
                 failbackCount = 0;
@@ -163,6 +163,12 @@ final class ConnectionLoop {
             long silenceMillis = connection.socket().getSilenceMillis();
             if (silenceMillis >= MAX_SILENCE_MILLIS) {
                 throw new SocketTimeoutException("it sent nothing for " + silenceMillis + " ms");
+            }
+            Optional<Endpoint> successor = historySearch.pollSuccessor(nowMillis);
+            if (successor.isPresent()) {
+                LOG.info("Moving from relay {} to relay {}, whose history was accepted later", relay, successor.get());
+                preferRelay(successor.get());
+                return;
             }
             FailoverPolicy.Move move =
                     policy.chooseMove(nowMillis, silenceMillis, session.isIdle(), session.hasResumableWork());
@@ -175,7 +181,8 @@ final class ConnectionLoop {
         }
     }
 
-    private void receiveMessage(RelayConnection connection, FailoverPolicy policy) throws IOException {
+    private void receiveMessage(RelayConnection connection, FailoverPolicy policy, HistorySearch historySearch)
+            throws IOException {
         Message message = connection.socket().pollMessage(session.runTimers());
         if (message == null) {
             return;
@@ -188,7 +195,8 @@ final class ConnectionLoop {
             policy.onChunk(getMonotonicMillis());
         } else if (message instanceof Message.Heartbeat(boolean ready)) {
             policy.onHeartbeat(ready, getMonotonicMillis());
-        } else if (message instanceof Message.Welcome) {
+        } else if (message instanceof Message.Welcome welcome) {
+            historySearch.onWelcome(welcome, getMonotonicMillis());
             policy.setAwaitingSwitch(false);
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
         }

@@ -49,6 +49,12 @@ public final class OfficeSession implements AutoCloseable {
     private long nextReportMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
+    /** The {@link Message.Welcome#acceptedMicros} of the latest connection. */
+    private long relayAcceptedMicros;
+
+    /** See {@link Message.Hello#acceptedMicros}. It rises only with a commit, which moves the position to that history. */
+    private long positionAcceptedMicros = Message.Hello.UNKNOWN_ACCEPTANCE;
+
     /** The inspection executor writes it too. */
     private volatile String error = "";
 
@@ -105,7 +111,7 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.findTransferId().orElse(inspections.getLastInspectionId()),
                 receiver.getSpooledChunkCount(),
                 processId,
-                Message.Hello.Availability.AVAILABLE));
+                Message.Hello.Availability.AVAILABLE, positionAcceptedMicros));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */
@@ -220,6 +226,8 @@ public final class OfficeSession implements AutoCloseable {
         if (schema == null) {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
+        relayAcceptedMicros = welcome.acceptedMicros();
+        positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
         connection = new Welcomed(link, schema, new ExceptionReporter(database, link));
         sendStatusIfChanged();
     }
@@ -237,6 +245,7 @@ public final class OfficeSession implements AutoCloseable {
         AppliedDelivery delivery = receiver.commitDelivery(commit.to());
         erasure.onCommit(commit.officeAbsent(), delivery.rowCount());
         error = "";
+        positionAcceptedMicros = relayAcceptedMicros;
         inspections.onCommit();
         listener.onApplied(delivery);
         erasure.eraseIfDue();

@@ -35,6 +35,7 @@ public final class ChangeFeed implements AutoCloseable {
     private final Source source;
     private final ChangeSink sink;
     private final FeedCursorFactory cursorFactory;
+    private final JournalLease lease;
     private final JournalMaintainer maintainer;
     private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -61,10 +62,14 @@ public final class ChangeFeed implements AutoCloseable {
     public ChangeFeed(Source source, ChangeSink sink, Options options) {
         this.source = source;
         this.sink = sink;
-        maintainer = new JournalMaintainer(source, options.readerName(), options.journalRetention());
+        lease = new JournalLease(options.readerName(), options.journalRetention());
+        maintainer = new JournalMaintainer(source, lease, options.journalRetention());
         failures = new FeedFailureReporter(sink, maintainer);
         cursorFactory = new FeedCursorFactory(
-                source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit), this::requireOpen);
+                source, sink, options.spillDirectory(), new CopyPreemptions(retryLimit, lease), () -> {
+                    requireOpen();
+                    lease.recordProgress();
+                });
     }
 
     /**
@@ -74,16 +79,15 @@ public final class ChangeFeed implements AutoCloseable {
     public void start(Position position, long definitionId) {
         resumePosition = position;
         resumeDefinitionId = definitionId;
-        if (!position.equals(Position.NONE)) {
-            setDurablePosition(position);
-        }
+        lease.setDurableHorizon(position.horizon());
+        lease.setReadHorizon(position.horizon());
         maintainer.start();
         thread = Thread.ofPlatform().name("capture").start(this::runFeed);
     }
 
     /** States that the relay can restart from {@code position}, so that the journal may drop the records up to it. */
     public void setDurablePosition(Position position) {
-        maintainer.setDurableHorizon(position.horizon());
+        lease.setDurableHorizon(position.horizon());
     }
 
     /** Makes the feed rebuild the sink, as after the discovery of a damaged store. */
@@ -108,9 +112,10 @@ public final class ChangeFeed implements AutoCloseable {
                 activeConnection = connection;
                 Installation.readRules(connection);
                 Installation.requireSameOrigin(connection);
+                Horizons.verifyJournal(connection);
                 followSource(connection, prepareCursor(connection));
             } catch (SQLException | IOException | RuntimeException e) {
-                maintainer.abortRead();
+                lease.abortCopy();
                 if (!isClosed()) {
                     awaitClose(failures.reportFailure(e, reachedHorizon).toNanos());
                 }
@@ -132,11 +137,11 @@ public final class ChangeFeed implements AutoCloseable {
         }
         if (rebuildRequested.getAndSet(false) || cursor == null || cursor.needsRebuild()) {
             cursor = null;
-            maintainer.beginRebuild(connection);
+            lease.beginRebuild(connection);
             cursor = cursorFactory.rebuildSink();
-            reachedHorizon = cursor.getHorizonNumber();
+            recordHorizon(cursor);
             // The first checkpoint is at this horizon or a later one, and may take long to write.
-            maintainer.setDurableHorizon(cursor.getHorizonNumber());
+            lease.setDurableHorizon(cursor.getHorizonNumber());
         }
         return cursor;
     }
@@ -152,24 +157,33 @@ public final class ChangeFeed implements AutoCloseable {
             coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
             // A new epoch may be that of a restored source, whose horizon of the same number is another one.
             while (poll.epoch() != verifiedEpoch || current.getHorizonNumber() < poll.latestHorizon()) {
-                maintainer.beginRead(current.getHorizonNumber());
                 current.advanceSink(connection);
-                reachedHorizon = current.getHorizonNumber();
+                recordHorizon(current);
                 if (current.needsRebuild()) {
                     return;
                 }
                 verifiedEpoch = poll.epoch();
             }
-            maintainer.finishRead(current.getHorizonNumber());
             if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {
                 CatalogRecorder.recordCatalog(source, retryLimit);
             }
-            if (confirmations.confirmPoll(connection, poll, startNanos, sink)) {
-                failures.reportSuccess(current.getHorizonNumber());
+            try {
+                if (confirmations.confirmPoll(connection, poll, startNanos, sink)) {
+                    failures.reportSuccess(current.getHorizonNumber());
+                }
+            } catch (RuntimeException e) {
+                // On an idle source, this is the only call in which the sink can report a damaged store.
+                requestRebuild();
+                throw e;
             }
             Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
             awaitClose(startNanos + interval.toNanos() - System.nanoTime());
         }
+    }
+
+    private void recordHorizon(FeedCursor current) {
+        reachedHorizon = current.getHorizonNumber();
+        lease.setReadHorizon(reachedHorizon);
     }
 
     private void awaitClose(long timeoutNanos) {

@@ -11,10 +11,12 @@ import java.time.Duration;
  */
 final class CopyPreemptions {
     private final RetryLimit retryLimit;
+    private final JournalLease lease;
     private long definitionId;
     private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
 
-    CopyPreemptions(RetryLimit retryLimit) {
+    CopyPreemptions(RetryLimit retryLimit, JournalLease lease) {
+        this.lease = lease;
         this.retryLimit = retryLimit;
     }
 
@@ -26,6 +28,7 @@ final class CopyPreemptions {
                     definitionId = pinned.getDefinition().id();
                     waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
                 }
+                lease.beginCopy();
                 return copy.readHorizon(pinned);
             });
             waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;

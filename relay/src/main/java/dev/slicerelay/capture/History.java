@@ -2,24 +2,44 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The horizons that the source has issued, including pruned ones.
  *
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
- * @param acceptedMicros when an operator last accepted this history as the replacement of all earlier ones, or 0
+ * @param acceptedMicros when an operator last accepted this history as the replacement of all others, or 0
+ * @param supersededEpochs the epochs that had ended in this history at that time
  */
-public record History(Map<Long, Long> lastHorizons, long acceptedMicros) {
+public record History(Map<Long, Long> lastHorizons, long acceptedMicros, Set<Long> supersededEpochs) {
     public History {
         lastHorizons = Map.copyOf(lastHorizons);
+        supersededEpochs = Set.copyOf(supersededEpochs);
+    }
+
+    public History(Map<Long, Long> lastHorizons, long acceptedMicros) {
+        this(lastHorizons, acceptedMicros, Set.of());
     }
 
     public boolean containsPosition(Position position) {
         return position.horizon() <= lastHorizons.getOrDefault(position.epoch(), -1L);
     }
 
-    /** Returns whether an office at {@code position} of another history may be reconciled with this one. */
+    /**
+     * Returns whether an office at {@code position} of another history may be reconciled with this one. A former primary that
+     * stays writable goes on issuing positions after the acceptance.
+     */
     public boolean supersedesPosition(Position position) {
-        return position.createdMicros() <= acceptedMicros;
+        return position.createdMicros() <= acceptedMicros || supersededEpochs.contains(position.epoch());
+    }
+
+    /**
+     * As {@link #supersedesPosition(Position)}, for a position whose own history was last accepted at {@code
+     * otherAcceptedMicros}. That distinguishes two origins of an unknown epoch: a former primary that has restarted has an
+     * earlier acceptance, and a promoted standby of this server has the same.
+     */
+    public boolean supersedesPosition(Position position, long otherAcceptedMicros) {
+        return supersedesPosition(position)
+                || (!lastHorizons.containsKey(position.epoch()) && otherAcceptedMicros < acceptedMicros);
     }
 }

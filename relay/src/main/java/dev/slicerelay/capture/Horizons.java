@@ -112,4 +112,23 @@ public final class Horizons {
                 .filter(horizon -> horizon.position().equals(position))
                 .findFirst();
     }
+
+    /** Returns whether both positions are of the history of {@code connection}, and its journal has every record between them. */
+    static boolean coversRange(Connection connection, Position start, Position end) throws SQLException {
+        return Sql.queryRows(
+                        connection,
+                        Sql.getResource(Horizons.class, "read-covered-horizons.sql"),
+                        Horizon::mapRow,
+                        start.horizon(),
+                        end.horizon())
+                .stream()
+                .map(Horizon::position)
+                .toList()
+                .containsAll(List.of(start, end));
+    }
+
+    /** Replaces all horizons by a new one if someone else has emptied a segment of the journal. */
+    static void verifyJournal(Connection connection) throws SQLException {
+        Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "verify-journal.sql"));
+    }
 }

@@ -51,15 +51,16 @@ public final class Installation {
     }
 
     static History readHistory(Connection connection) throws SQLException {
-        record Epoch(long id, long lastHorizon, long acceptedMicros) {}
+        record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded) {}
         List<Epoch> epochs = Sql.queryRows(
                 connection,
                 Sql.getResource(Installation.class, "read-epochs.sql"),
-                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3)),
+                row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
                 Long.MAX_VALUE);
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
-                epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros());
+                epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros(),
+                epochs.stream().filter(Epoch::superseded).map(Epoch::id).collect(Collectors.toSet()));
     }
 
     static boolean hasSchema(Connection connection) throws SQLException {

@@ -137,7 +137,9 @@ final class JournalReader {
                 }
                 pipeline.finishBatch();
             }
-            requireCompleteGroup(horizons.get(firstIndex).position());
+            requireCompleteGroup(
+                    horizons.get(firstIndex).position(),
+                    horizons.get(lastBatchIndex).position());
             return new Group(lastBatchIndex - firstIndex, groupBytes);
         }
 
@@ -149,13 +151,13 @@ final class JournalReader {
             }
         }
 
-        private void requireCompleteGroup(Position start) throws SQLException {
+        private void requireCompleteGroup(Position start, Position end) throws SQLException {
             if (hasNextGroup()) {
-                try (Connection idleConnection = source.getConnection()) {
-                    requireCoverage(idleConnection, start);
+                try (Connection idleConnection = source.getPeerConnection(connection)) {
+                    requireCoverage(idleConnection, start, end);
                 }
             } else if (nextTuple == null) {
-                requireCoverage(connection, start);
+                requireCoverage(connection, start, end);
             } else {
                 throw new IllegalStateException("the journal query returned records out of batch order");
             }
@@ -170,8 +172,8 @@ final class JournalReader {
     }
 
     /** TRUNCATE is not MVCC-safe, so only a snapshot taken after the read shows that the read missed nothing. */
-    private static void requireCoverage(Connection connection, Position start) throws SQLException {
-        if (Horizons.findHorizon(connection, start).isEmpty()) {
+    private static void requireCoverage(Connection connection, Position start, Position end) throws SQLException {
+        if (!Horizons.coversRange(connection, start, end)) {
             throw new JournalGapException(start);
         }
     }

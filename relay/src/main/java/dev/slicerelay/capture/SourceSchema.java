@@ -26,6 +26,7 @@ final class SourceSchema {
     private static final String DUPLICATE_SCHEMA = "42P06";
     private static final List<String> SCRIPT_NAMES = List.of(
             "create-tables.sql",
+            "create-segment-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
             "create-copy-functions.sql",

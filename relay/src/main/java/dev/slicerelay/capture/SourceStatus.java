@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The state of capture, read from the source alone.
  *
  * @param latestHorizon {@link Position#NONE} if there is none
- * @param journalAge the age of the oldest horizon that the journal continues from, or zero if the journal is empty
+ * @param journalAge the age of the oldest stored horizon or of the oldest used segment, or zero if the journal is empty
  * @param pendingChanges whether a change has committed after {@code latestHorizon}
- * @param oldestTransaction the oldest open writing transaction that this role may see
+ * @param oldestTransaction the oldest open transaction that writes or pins the journal, of those that this role may see
  * @param blockedReason why no horizon can be appended, with the fix
  */
 public record SourceStatus(

@@ -65,7 +65,7 @@ final class TableCopier {
     /** Lets DDL proceed on the relations that have no scheduled pages. */
     void releaseUnusedLocks() throws SQLException {
         List<TableFingerprint> tables = pinned.getCatalogState().tables();
-        try (Connection connection = source.getConnection()) {
+        try (Connection connection = source.getPeerConnection(pinned.getConnection())) {
             pinned.restrictLocks(
                     ranges.stream()
                             .mapToLong(range -> tables.get(range.table()).id())
@@ -81,7 +81,7 @@ final class TableCopier {
 
     /** Output functions read the latest enum labels and composite types, whatever the snapshot is. */
     private void requireUnchangedTypes() throws SQLException {
-        try (Connection connection = source.getConnection()) {
+        try (Connection connection = source.getPeerConnection(pinned.getConnection())) {
             for (TableFingerprint table : pinned.getCatalogState().tables()) {
                 if (!table.typeVersions().isEmpty()
                         && !TableFingerprint.readTypeVersions(connection, table.id())

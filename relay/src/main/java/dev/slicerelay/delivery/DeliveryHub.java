@@ -61,7 +61,14 @@ public final class DeliveryHub implements SessionAcceptor {
 
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
+        Readiness.Confirmation previous = readiness.getConfirmation();
         readiness.confirmCurrent(asOfNanos, history);
+        if (previous != null && previous.history().acceptedMicros() != history.acceptedMicros()) {
+            // Offices learn the time of the acceptance from Welcome.
+            sessions.values()
+                    .forEach(session ->
+                            session.terminate(Message.Rejection.Reason.DEFINITION_CHANGED, "a history was accepted"));
+        }
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation != null) {
             confirmation.generation().encoder().evictExpiredChunks();
@@ -90,6 +97,12 @@ public final class DeliveryHub implements SessionAcceptor {
     @Override
     public boolean hasBeenReady(Duration duration) {
         return readiness.hasBeenReady(duration);
+    }
+
+    @Override
+    public long getAcceptedMicros() {
+        Readiness.Confirmation confirmation = readiness.getConfirmation();
+        return confirmation == null ? 0 : confirmation.history().acceptedMicros();
     }
 
     @Override

@@ -207,7 +207,7 @@ final class Session implements Link.Listener {
         Ledger ledger = generation.ledger();
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
-        if (!inHistory && !confirmation.history().supersedesPosition(position)) {
+        if (!inHistory && !confirmation.history().supersedesPosition(position, hello.acceptedMicros())) {
             admissionPhase = SessionStatus.Phase.FOREIGN_HISTORY;
             rejectOffice(
                     Rejection.Reason.FOREIGN_HISTORY,
@@ -222,7 +222,9 @@ final class Session implements Link.Listener {
             return false;
         }
         boolean needsMigration = hello.schemaHash() != generation.schemaHash();
-        link.send(new Message.Welcome(needsMigration ? ledger.getSchema() : null));
+        link.send(new Message.Welcome(
+                needsMigration ? ledger.getSchema() : null,
+                confirmation.history().acceptedMicros()));
         link.flush();
         DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), grant, () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();

@@ -13,6 +13,9 @@ public interface SessionAcceptor {
     /** Returns whether the relay is ready, and has been without interruption for at least {@code duration}. */
     boolean hasBeenReady(Duration duration);
 
+    /** Returns the {@link Message.Welcome#acceptedMicros} of new sessions. */
+    long getAcceptedMicros();
+
     /** Starts a session, which sends the welcome or a rejection. Called on the thread that owns {@code link}. */
     Link.Listener openSession(Message.Hello hello, Grant grant, Link link);
 }

@@ -12,6 +12,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -37,6 +38,11 @@ final class LocalOperations implements RelayOperations {
     @Override
     public RelayState getState() {
         return replica.getState();
+    }
+
+    @Override
+    public List<Warning> listWarnings() {
+        return replica.listWarnings();
     }
 
     @Override

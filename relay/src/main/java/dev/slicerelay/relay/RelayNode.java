@@ -15,6 +15,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.Authenticator;
+import dev.slicerelay.source.EndpointWatcher;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.transport.RelayServer;
 import java.io.IOException;
@@ -110,6 +111,7 @@ public final class RelayNode implements AutoCloseable {
                     ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));
             LOG.info("The console is at http://{}/", options.http());
         }
+        addResource(EndpointWatcher.start(source));
         startFeed(source, replica, feed);
         publisher.start(operations);
         resources.add(publisher::beginShutdown);

@@ -14,6 +14,7 @@ import dev.slicerelay.ledger.StoreSummary;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.protocol.Message.Rejection.Reason;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
@@ -62,6 +63,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private volatile @Nullable Contents contents;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
     private volatile String blockedReason = "";
+    private volatile List<Warning> checkpointWarnings = List.of();
 
     /** A loaded store and its ledger. A reader of {@code mirror} holds {@code readLock}. */
     public record Contents(Mirror mirror, Ledger ledger, Lock readLock) {}
@@ -211,6 +213,10 @@ public final class Replica implements ChangeSink, AutoCloseable {
                         current.mirror().getMemoryBytes());
     }
 
+    List<Warning> listWarnings() {
+        return checkpointWarnings;
+    }
+
     /** Makes the last batch durable, unless a later one is unfinished, and waits for it. */
     public void writeCheckpoint() {
         checkpoint.join();
@@ -312,10 +318,17 @@ public final class Replica implements ChangeSink, AutoCloseable {
         AtomicReference<Position> result = durablePosition;
         checkpoint = current.ledger()
                 .flushLog()
-                .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> result.set(position))
+                .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> {
+                    result.set(position);
+                    checkpointWarnings = List.of();
+                })
                 .exceptionally(failure -> {
                     if (current.mirror().equals(mirror)) {
                         LOG.warn("Cannot write a checkpoint to {}: {}", storeDirectory, failure.getMessage());
+                        checkpointWarnings = List.of(new Warning(
+                                Warning.Kind.JOURNAL_PINNED,
+                                "Cannot write a checkpoint to " + storeDirectory + ", so a restart may need a rebuild: "
+                                        + failure.getMessage()));
                     }
                     return null;
                 });

@@ -9,10 +9,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /**
  * Connections to the source database. Each has the same session settings, whatever the role's and database's defaults
- * are, so that values have one text form. Its search path is {@code pg_catalog} only. Thread-safe.
+ * are, so that values have one text form. Its search path is {@code pg_catalog} only. All open connections reach one
+ * primary server: see {@link ServerAffinity}. Thread-safe.
  */
 public final class Source implements AutoCloseable {
     /** Bounds the wait for any reply. A caller with a longer query uses {@link Connection#setNetworkTimeout}. */
@@ -26,6 +28,7 @@ public final class Source implements AutoCloseable {
     private final Properties properties;
     private final boolean readOnly;
     private final HikariDataSource pool = new HikariDataSource();
+    private final ServerAffinity affinity = new ServerAffinity();
     private volatile boolean connectedOnce;
 
     private Source(PostgresUrl url, boolean readOnly) {
@@ -40,10 +43,14 @@ public final class Source implements AutoCloseable {
         KeepAliveSocketFactory.configureDriver(properties);
         properties.putIfAbsent("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
         properties.putIfAbsent("socketTimeout", Integer.toString(SOCKET_TIMEOUT_SECONDS));
+        properties.putIfAbsent("targetServerType", "preferPrimary");
         pool.setPoolName("source");
-        pool.setJdbcUrl(url.jdbcUrl());
-        pool.setDataSourceProperties(properties);
-        pool.setConnectionInitSql(SESSION_SETTINGS);
+        pool.setDataSource(new PGSimpleDataSource() {
+            @Override
+            public Connection getConnection() throws SQLException {
+                return createSession();
+            }
+        });
         pool.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
         pool.setMaximumPoolSize(POOL_SIZE);
         pool.setMinimumIdle(0);
@@ -77,14 +84,28 @@ public final class Source implements AutoCloseable {
         }
     }
 
+    /** As {@link #getConnection}, but fails unless the result reaches the server of {@code peer}, an open connection of this source. */
+    public Connection getPeerConnection(Connection peer) throws SQLException {
+        Connection connection = getConnection();
+        if (peer.isClosed()) {
+            connection.close();
+            throw new SQLException(
+                    "This connection has been closed, because the source has restarted or moved", "08003");
+        }
+        return connection;
+    }
+
     /** Opens a dedicated connection. */
     public Connection openConnection() throws SQLException {
-        Connection connection;
         try {
-            connection = DriverManager.getConnection(url.jdbcUrl(), properties);
+            return createSession();
         } catch (SQLException e) {
             throw createConnectionError(e);
         }
+    }
+
+    private Connection createSession() throws SQLException {
+        Connection connection = DriverManager.getConnection(url.jdbcUrl(), properties);
         try {
             if (readOnly) {
                 connection.setAutoCommit(false);
@@ -93,10 +114,10 @@ public final class Source implements AutoCloseable {
                 SessionProbe.requireOwnSession(connection, url.jdbcUrl(), properties);
             }
             Sql.executeScript(connection, SESSION_SETTINGS);
-        } catch (SQLException e) {
-            connection.close();
-            throw createConnectionError(e);
-        } catch (ConfigurationException e) {
+            if (!readOnly) {
+                affinity.addConnection(connection);
+            }
+        } catch (SQLException | ConfigurationException e) {
             connection.close();
             throw e;
         }

@@ -111,8 +111,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     private void handleOpeningMessage(Message message) {
         switch (message) {
-            case Message.Probe(int minReadyMillis) -> {
-                link.send(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(minReadyMillis))));
+            case Message.Probe(int minReadyMillis, long minAcceptedMicros) -> {
+                link.send(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(minReadyMillis))
+                        && sessions.getAcceptedMicros() >= minAcceptedMicros));
                 link.close();
             }
             case Message.Hello hello -> authenticator.requestRefresh(link, fresh -> acceptOffice(hello, fresh));

@@ -79,7 +79,7 @@ DECLARE
         segment_table, ARRAY(SELECT generate_series(0, 15)));
     needed boolean;
 BEGIN
-    IF oldest IS NULL OR pg_relation_size(segment_table) = 0 THEN
+    IF oldest IS NULL OR slicerelay.is_segment_empty(segment) THEN
         RETURN;
     END IF;
     EXECUTE needed_query INTO needed USING oldest;
@@ -91,6 +91,7 @@ BEGIN
     EXECUTE needed_query INTO needed USING oldest;
     IF NOT needed THEN
         EXECUTE format('TRUNCATE %s', segment_table);
+        PERFORM slicerelay.mark_segment(segment);
     END IF;
 EXCEPTION WHEN lock_not_available THEN
     RETURN;
@@ -100,12 +101,12 @@ END $$;
 CREATE OR REPLACE FUNCTION slicerelay.rotate_journal(minimum_age interval) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     empty_segment integer := (
-        SELECT min(segment) FROM generate_series(0, 3) segment WHERE pg_relation_size('slicerelay.journal_' || segment) = 0);
+        SELECT min(segment) FROM generate_series(0, 3) segment WHERE slicerelay.is_segment_empty(segment));
 BEGIN
     UPDATE slicerelay.journal_state SET active_segment = empty_segment, rotated_at = clock_timestamp()
     WHERE empty_segment <> active_segment
         AND clock_timestamp() NOT BETWEEN rotated_at AND rotated_at + minimum_age
-        AND pg_relation_size('slicerelay.journal_' || active_segment) > 0;
+        AND NOT slicerelay.is_segment_empty(active_segment);
     -- This also corrects a sequence that logical replication has not copied.
     PERFORM setval('slicerelay.active_segment', active_segment) FROM (
         SELECT active_segment FROM slicerelay.journal_state

@@ -18,6 +18,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.epoch (
     origin text NOT NULL,
     server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
+-- Whether accept-history has run since the epoch ended here, which gives up its continuation on any other server.
+ALTER TABLE slicerelay.epoch ADD COLUMN IF NOT EXISTS superseded boolean NOT NULL DEFAULT false;
 
 -- A state of the catalog in which the rules compile and every captured table has its trigger.
 CREATE TABLE IF NOT EXISTS slicerelay.catalog_state (

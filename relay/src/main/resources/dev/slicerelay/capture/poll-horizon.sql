@@ -1,5 +1,6 @@
 -- Appends a horizon if the latest one lacks a committed record. The statement sees horizon n only if n committed before
 -- its own snapshot, so the snapshots of consecutive horizons are ordered.
+-- A missing marker stands for lost records, and the read of the new horizon's batch then finds the gap.
 -- Parameters: a snapshot that the latest horizon is known to cover, and the minimum milliseconds between horizons.
 WITH latest AS MATERIALIZED (
     SELECT h.number, h.epoch, h.catalog_state, i.history_accepted_at, CASE
@@ -8,7 +9,7 @@ WITH latest AS MATERIALIZED (
             OR clock_timestamp() BETWEEN i.reserved_until - interval '2 seconds' AND i.reserved_until THEN 'DEFERRED'
         WHEN (SELECT checksum <> slicerelay.compute_checksum(relations, types, vacant_names)
             FROM slicerelay.catalog_state WHERE first_horizon = h.catalog_state) THEN 'CATALOG_CHANGED'
-        WHEN slicerelay.has_records(h.snapshot, pg_current_snapshot()) THEN 'APPENDED'
+        WHEN slicerelay.has_records(h.snapshot, pg_current_snapshot()) OR NOT slicerelay.has_markers() THEN 'APPENDED'
         ELSE 'CURRENT' END AS outcome
     FROM (SELECT * FROM slicerelay.horizon ORDER BY number DESC LIMIT 1) h, slicerelay.installation i
     WHERE i.singleton

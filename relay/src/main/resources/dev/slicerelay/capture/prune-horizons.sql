@@ -3,7 +3,8 @@ WITH oldest AS (
     SELECT number, catalog_state FROM slicerelay.horizon
     WHERE number = least(
         (SELECT max(number) FROM slicerelay.horizon),
-        (SELECT min(horizon) FROM slicerelay.journal_lease WHERE expires_at > now()))
+        (SELECT min(number) FROM slicerelay.journal_lease lease JOIN slicerelay.horizon ON number = lease.horizon
+            WHERE expires_at > now()))
 ), expired_leases AS (
     DELETE FROM slicerelay.journal_lease WHERE expires_at <= now()
 ), unused_states AS (

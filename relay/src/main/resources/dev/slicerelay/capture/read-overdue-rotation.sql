@@ -2,7 +2,7 @@
 -- segment holds no record from before the oldest horizon for long, unless no other segment is empty.
 SELECT (extract(epoch FROM now() - rotated_at) / 60)::bigint FROM slicerelay.journal_state
 WHERE rotated_at < now() - interval '2 minutes'
-    AND EXISTS (SELECT FROM generate_series(0, 3) segment WHERE pg_relation_size('slicerelay.journal_' || segment) = 0)
+    AND EXISTS (SELECT FROM generate_series(0, 3) segment WHERE slicerelay.is_segment_empty(segment))
     AND pg_visible_in_snapshot(
         CASE active_segment
             WHEN 0 THEN (SELECT xid FROM slicerelay.journal_0 WHERE xid IS NOT NULL LIMIT 1)

@@ -196,6 +196,11 @@ final class StatePublisherTest {
                     }
 
                     @Override
+                    public long getAcceptedMicros() {
+                        return 0;
+                    }
+
+                    @Override
                     public boolean hasBeenReady(Duration duration) {
                         return true;
                     }

@@ -1,12 +1,15 @@
 package dev.slicerelay.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.TcpProxy;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
-/** Crashes and restores of the source. */
+/** Crashes, restores and failovers of the source. */
 class HistoryTest {
     private static Database createSource(PostgresServer server) throws SQLException {
         Database database = TestFeed.createDatabase(server, "CREATE TABLE item (id integer PRIMARY KEY)");
@@ -69,6 +72,69 @@ class HistoryTest {
                 new Installer(feed.source).acceptHistory();
                 feed.assertCopies();
                 assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void copyAfterEndpointMoveNeverMixesServers() throws SQLException {
+        try (PostgresServer former = PostgresServer.start();
+                PostgresServer standby = former.startStandby();
+                TcpProxy endpoint = TcpProxy.start(former.getPort())) {
+            Database original = TestFeed.createDatabase(
+                    former, "CREATE TABLE item (id integer PRIMARY KEY); CREATE TABLE note (LIKE item INCLUDING ALL)");
+            TestFeed.installRules(original, TestFeed.formatRules("item", "note"));
+            String name = TestFeed.getName(original);
+            Database promoted = standby.getDatabase(name, name);
+            try (TestFeed feed = TestFeed.start(endpoint.routeDatabase(original));
+                    Source promotedSource = Source.open(promoted.jdbcUrl())) {
+                standby.awaitReplay(former);
+                standby.promote();
+                new Installer(promotedSource).acceptHistory();
+                promoted.execute("INSERT INTO item VALUES (2); INSERT INTO note VALUES (2)");
+                // The promoted server's transaction ids and horizon numbers pass those of the former primary.
+                for (int count = 0; count < 50; count++) {
+                    Horizons.appendHorizon(promotedSource);
+                }
+                Position lost = insertItem(original, feed, 1);
+
+                endpoint.setTargetPort(standby.getPort());
+                original.execute("TRUNCATE note");
+                try (Source formerSource = Source.open(original.jdbcUrl())) {
+                    Horizons.appendHorizon(formerSource);
+                }
+                TestFeed.waitUntil(() -> feed.getRows("note").contains("2"));
+
+                assertThat(feed.sink.getCommits())
+                        .map(commit -> commit.getRows("item") + " " + commit.getRows("note"))
+                        .containsOnly("[] []", "[1] []", "[2] [2]");
+                feed.assertExact();
+                assertThat(feed.sink.getHistory().containsPosition(lost)).isFalse();
+                assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void connectsOnlyToPrimaryAndContinuesAfterSwitchover() throws SQLException {
+        try (PostgresServer former = PostgresServer.start();
+                PostgresServer standby = former.startStandby()) {
+            Database original = createSource(former);
+            String name = TestFeed.getName(original);
+            Database promoted = standby.getDatabase(name, name);
+            standby.awaitReplay(former);
+            try (Source source = Source.open(promoted.jdbcUrl())) {
+                assertThatThrownBy(source::openConnection).hasMessageContaining("is a standby");
+            }
+            try (TestFeed feed = TestFeed.start(
+                    new Database(original.jdbcUrl().replace("//", "//127.0.0.1:" + standby.getPort() + ",")))) {
+                Position before = insertItem(original, feed, 1);
+                standby.awaitReplay(former);
+                former.stop();
+                standby.promote();
+                insertItem(promoted, feed, 2);
+                feed.assertCopies();
+                assertThat(feed.sink.getHistory().containsPosition(before)).isTrue();
             }
         }
     }

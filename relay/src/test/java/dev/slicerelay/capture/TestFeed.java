@@ -122,7 +122,11 @@ final class TestFeed implements AutoCloseable {
     }
 
     void markDurable() {
-        feed.setDurablePosition(sink.getPosition());
+        markDurable(sink.getPosition());
+    }
+
+    void markDurable(Position position) {
+        feed.setDurablePosition(position);
     }
 
     void stopFeed() {

@@ -157,6 +157,11 @@ final class ServerFixture implements AutoCloseable {
 
     private final class EchoAcceptor implements SessionAcceptor {
         @Override
+        public long getAcceptedMicros() {
+            return 0;
+        }
+
+        @Override
         public boolean hasBeenReady(Duration duration) {
             return duration.toMillis() <= READY_MILLIS;
         }

@@ -71,6 +71,40 @@ class DiskFailureTest {
         assertRecoveryFromFailedWrites(office, "File too large|disk I/O error");
     }
 
+    @Test
+    void relayRebuildsDamagedImagesWhileSourceIsIdle() {
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|MalformedDataException");
+        for (Path file : listImageFiles()) {
+            try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+                content.write(new byte[(int) Math.min(content.length(), FILE_SIZE_LIMIT)]);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        fixture.startObservedOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+    }
+
+    /** A read of a mapped file beyond its end raises the same error as a failed disk. */
+    @Test
+    void relayExitsWithCauseWhenReadErrorEndsItsCaptureThread() {
+        fixture.allowWarning("InternalError");
+        listImageFiles().forEach(file -> FileTrees.writeText(file, ""));
+        fixture.commitSql("UPDATE customer SET name = name || '+'");
+        assertThat(relay.awaitExit()).isOne();
+        assertThat(relay.readLog()).contains("thread capture has failed: java.lang.InternalError");
+
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
+        relay.start();
+        fixture.awaitExactSlices();
+    }
+
+    private List<Path> listImageFiles() {
+        return FileTrees.listNonEmptyFiles(relay.getDataDirectory().resolve("store")).stream()
+                .filter(file -> String.valueOf(file.getFileName()).startsWith("images"))
+                .toList();
+    }
+
     private void restartRelayAfter(Runnable damageDisk) {
         relay.stop();
         damageDisk.run();

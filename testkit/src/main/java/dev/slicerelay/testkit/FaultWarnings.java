@@ -21,6 +21,8 @@ public final class FaultWarnings {
             "terminating connection due to",
             "the database system is");
 
+    public static final String FOREIGN_HISTORY = "rejected the session \\(FOREIGN_HISTORY\\)";
+
     public static final String DAMAGED_RELAY_DISK =
             "The checkpoint in \\S+ is unusable|Cannot read log segment|Cannot read the saved credentials|fails its checksum";
 

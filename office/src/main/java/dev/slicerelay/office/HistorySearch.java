@@ -1,0 +1,63 @@
+package dev.slicerelay.office;
+
+import dev.slicerelay.io.Backoff;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches, during one connection, for a relay whose history an operator accepted later than that of the connected relay. A
+ * relay of a former primary that is still writable is ready, and cannot know that another server has replaced its source.
+ */
+final class HistorySearch {
+    /** With the jitter, an office finds the relay well within the 60 seconds in which it must converge. */
+    private static final long MAX_INTERVAL_MILLIS = 20_000;
+
+    /** Selects the prober's longest timeout, which suits any link. */
+    private static final int FAILED_ATTEMPT_COUNT = 2;
+
+    private final List<Endpoint> otherRelays;
+    private final FailoverPolicy.Prober prober;
+    private long acceptedMicros;
+    private long nextProbeMillis = Long.MAX_VALUE;
+    private @Nullable Future<Optional<Endpoint>> probe;
+
+    HistorySearch(List<Endpoint> relays, Endpoint current, FailoverPolicy.Prober prober) {
+        otherRelays = relays.stream().filter(relay -> !relay.equals(current)).toList();
+        this.prober = prober;
+    }
+
+    /** Starts the search. */
+    void onWelcome(Message.Welcome welcome, long nowMillis) {
+        acceptedMicros = welcome.acceptedMicros();
+        scheduleProbe(nowMillis);
+    }
+
+    /** Returns a prober that finds no relay of a history that the connected relay's has replaced. */
+    FailoverPolicy.Prober createFailoverProber() {
+        return (candidates, sticky, request, failedAttemptCount) -> prober.findReadyRelay(
+                candidates, sticky, new Message.Probe(request.minReadyMillis(), acceptedMicros), failedAttemptCount);
+    }
+
+    /** Returns a ready relay of a later history, once a probe has found one. Never blocks. */
+    Optional<Endpoint> pollSuccessor(long nowMillis) {
+        if (probe == null && nowMillis >= nextProbeMillis && !otherRelays.isEmpty()) {
+            probe = prober.findReadyRelay(
+                    otherRelays, null, new Message.Probe(0, acceptedMicros + 1), FAILED_ATTEMPT_COUNT);
+        }
+        if (probe == null || !probe.isDone()) {
+            return Optional.empty();
+        }
+        Optional<Endpoint> successor = probe.resultNow();
+        probe = null;
+        scheduleProbe(nowMillis);
+        return successor;
+    }
+
+    private void scheduleProbe(long nowMillis) {
+        nextProbeMillis = nowMillis + Backoff.computeJitteredDelay(MAX_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, 0);
+    }
+}

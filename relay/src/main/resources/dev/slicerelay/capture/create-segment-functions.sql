@@ -1,0 +1,80 @@
+-- Each segment holds a marker: a tuple in stripe 16, which no record uses. A relay that truncates a segment writes a new
+-- marker in the same transaction. So a missing one shows that someone else has emptied the segment, by TRUNCATE or by DELETE.
+CREATE OR REPLACE FUNCTION slicerelay.mark_segment(segment integer) RETURNS void LANGUAGE plpgsql
+SET enable_seqscan = off AS $$
+BEGIN
+    EXECUTE format('INSERT INTO %1$s (stripe) SELECT 16 WHERE NOT EXISTS (SELECT FROM %1$s WHERE stripe = 16)',
+        'slicerelay.journal_' || segment);
+END $$;
+SELECT slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;
+
+-- Also false if a relay has truncated a segment between the caller's snapshot and its locks.
+CREATE OR REPLACE FUNCTION slicerelay.has_markers() RETURNS boolean LANGUAGE plpgsql STABLE
+SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM slicerelay.journal_0 WHERE stripe = 16) AND EXISTS (SELECT FROM slicerelay.journal_1 WHERE stripe = 16)
+        AND EXISTS (SELECT FROM slicerelay.journal_2 WHERE stripe = 16) AND EXISTS (SELECT FROM slicerelay.journal_3 WHERE stripe = 16);
+END $$;
+
+-- Whether a segment has no committed record and no page besides that of its marker.
+CREATE OR REPLACE FUNCTION slicerelay.is_segment_empty(segment integer, OUT is_empty boolean) LANGUAGE plpgsql AS $$
+BEGIN
+    is_empty := pg_relation_size('slicerelay.journal_' || segment) <= current_setting('block_size')::integer;
+    IF is_empty THEN
+        EXECUTE format('SELECT NOT EXISTS (SELECT FROM slicerelay.journal_%s WHERE stripe < 16)', segment) INTO is_empty;
+    END IF;
+END $$;
+
+-- If records may be lost, replaces all horizons by one at the present, so that every relay finds a gap and rebuilds. The
+-- history continues. The server may have been restored since the latest horizon, so the new one starts an epoch.
+CREATE OR REPLACE FUNCTION slicerelay.verify_journal() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    new_epoch bigint;
+    new_number bigint;
+BEGIN
+    IF slicerelay.has_markers() THEN
+        RETURN;
+    END IF;
+    PERFORM FROM slicerelay.journal_state FOR UPDATE;
+    -- The first call has locked the segments, so this snapshot is later than any truncation of them.
+    IF slicerelay.has_markers() THEN
+        RETURN;
+    END IF;
+    new_epoch := uuid_hash_extended(gen_random_uuid(), 0);
+    WHILE new_number IS NULL AND EXISTS (TABLE slicerelay.horizon) LOOP
+        INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
+        SELECT number + 1, new_epoch, catalog_state FROM slicerelay.horizon ORDER BY number DESC LIMIT 1
+        ON CONFLICT DO NOTHING RETURNING number INTO new_number;
+    END LOOP;
+    INSERT INTO slicerelay.epoch (id, first_horizon, origin)
+    SELECT new_epoch, new_number, origin FROM slicerelay.epoch WHERE new_number IS NOT NULL ORDER BY first_horizon DESC LIMIT 1;
+    DELETE FROM slicerelay.horizon WHERE number < new_number;
+    PERFORM slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;
+END $$;
+
+-- Each statement has its own snapshot, so the query sees a repair by another relay that verify_journal has seen.
+CREATE OR REPLACE FUNCTION slicerelay.read_covered_horizons(first_number bigint, last_number bigint)
+RETURNS SETOF slicerelay.horizon LANGUAGE plpgsql SET enable_seqscan = off AS $$
+BEGIN
+    PERFORM slicerelay.verify_journal();
+    RETURN QUERY SELECT * FROM slicerelay.horizon WHERE number IN (first_number, last_number);
+END $$;
+
+-- The segments that hold records, and when a relay first found so. Horizons give no age for a segment that a lock pins.
+CREATE TABLE IF NOT EXISTS slicerelay.used_segment (
+    segment integer PRIMARY KEY,
+    used_since timestamptz NOT NULL DEFAULT now()
+);
+
+-- The transactions whose locks keep relays from truncating a segment. A prepared one has no pid. The start of another role's
+-- transaction is visible only to members of pg_read_all_stats.
+CREATE OR REPLACE FUNCTION slicerelay.list_segment_locks()
+RETURNS TABLE (pid integer, role_name name, application_name text, started_at timestamptz) LANGUAGE sql AS $$
+    SELECT DISTINCT l.pid, a.usename, a.application_name, a.xact_start
+    FROM slicerelay.used_segment JOIN pg_locks l ON l.relation = to_regclass('slicerelay.journal_' || segment)
+    LEFT JOIN pg_stat_activity a USING (pid)
+    WHERE l.granted AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND l.pid IS DISTINCT FROM pg_backend_pid() AND l.mode <> 'SIReadLock'
+        AND (l.mode <> 'RowExclusiveLock' OR segment <> (SELECT active_segment FROM slicerelay.journal_state))
+        AND coalesce(a.xact_start < now() - interval '3 seconds', a.application_name IS DISTINCT FROM 'slicerelay')
+$$;

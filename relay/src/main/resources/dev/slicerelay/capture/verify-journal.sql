@@ -1,0 +1,1 @@
+SELECT slicerelay.verify_journal()
