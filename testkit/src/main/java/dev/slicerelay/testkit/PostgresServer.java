@@ -87,10 +87,20 @@ public final class PostgresServer implements AutoCloseable {
      * another port.
      */
     public PostgresServer startStandby() {
+        return launchStandby(
+                TemporaryDirectory.create(requireNonNull(directory.getParent()), "postgres")
+                        .path(),
+                true);
+    }
+
+    /** As {@link #startStandby}, in a new {@code standbyDirectory} that remains after {@link #close}. */
+    public PostgresServer openStandby(Path standbyDirectory) {
+        return launchStandby(FileTrees.createDirectory(standbyDirectory.toAbsolutePath()), false);
+    }
+
+    private PostgresServer launchStandby(Path standbyDirectory, boolean isStandbyTemporary) {
         Map<String, String> standbySettings = new LinkedHashMap<>(settings);
         standbySettings.remove("port");
-        Path standbyDirectory = TemporaryDirectory.create(requireNonNull(directory.getParent()), "postgres")
-                .path();
         Path data = standbyDirectory.resolve("data");
         try (Connection connection = getDatabase("postgres").connect()) {
             // The temporary slot keeps the backup's WAL until the standby has replayed it.
@@ -110,7 +120,7 @@ public final class PostgresServer implements AutoCloseable {
             FileTrees.appendLine(
                     data.resolve("postgresql.auto.conf"),
                     "primary_conninfo = 'host=127.0.0.1 user=postgres port=" + port + "'");
-            return launchServer(standbyDirectory, true, standbySettings);
+            return launchServer(standbyDirectory, isStandbyTemporary, standbySettings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (SQLException e) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The faults that can be injected on one machine. */
@@ -45,8 +46,13 @@ final class FaultCatalog {
                 _ -> observer.restoreDatabase(() -> swapWithBackup(office.getDirectory())));
     }
 
-    static InjectableFault createCrashFault(String name, PostgresServer server) {
-        return new InjectableFault(name + " crash", name, true, _ -> server.crash(), server::restart);
+    static InjectableFault createCrashFault(String name, Supplier<PostgresServer> server) {
+        return new InjectableFault(
+                name + " crash",
+                name,
+                true,
+                _ -> server.get().crash(),
+                () -> server.get().restart());
     }
 
     /** Lists the faults that affect all of {@code proxies} at once. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
@@ -59,6 +60,10 @@ abstract class FaultTestRole implements Callable<Integer> {
         // A kill or a power loss alone must never leave a damaged file.
         if (report.getCount(FaultInjector.KIND_COUNTER_PREFIX + FaultCatalog.BIT_FLIP) > 0) {
             expectedWarnings.add(FaultWarnings.DAMAGED_RELAY_DISK);
+        }
+        if (Stream.of(SourceFailover.Kind.SPLIT_BRAIN, SourceFailover.Kind.LOST_COMMITS)
+                .anyMatch(kind -> report.getCount(FaultInjector.KIND_COUNTER_PREFIX + kind.label) > 0)) {
+            expectedWarnings.add(FaultWarnings.FOREIGN_HISTORY);
         }
         cluster.findNodeFailures(expectedWarnings.stream().map(Pattern::compile).toList())
                 .forEach(report::addFailure);

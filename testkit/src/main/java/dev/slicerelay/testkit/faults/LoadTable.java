@@ -1,6 +1,7 @@
 package dev.slicerelay.testkit.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.history.CommitRecorder;
 import dev.slicerelay.testkit.oracle.CanonicalRowFormatter;
@@ -34,6 +35,11 @@ record LoadTable(int rowCount) {
                 "CREATE TABLE " + NAME + " (id integer PRIMARY KEY, visible boolean, payload text);" + " INSERT INTO "
                         + NAME + " SELECT n, false FROM generate_series(0, " + (rowCount - 1) + ") n");
         return rewriteRange(connection, 0, rowCount);
+    }
+
+    /** Rewrites the table with the same rows, which no trigger sees, so that relays must copy it. */
+    static void rewriteTable(Database database) {
+        database.execute("ALTER TABLE " + NAME + " ALTER payload TYPE text USING payload || ''");
     }
 
     /** Updates random rows and returns the change of the digest. */

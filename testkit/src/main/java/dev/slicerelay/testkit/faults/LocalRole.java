@@ -2,13 +2,14 @@ package dev.slicerelay.testkit.faults;
 
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
-import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Option;
 final class LocalRole extends FaultTestRole {
     /** All faults heal after each round, so that a later restart cannot hide a stalled node. */
     private static final int FAULTS_PER_ROUND = 25;
+
+    private static final String SOURCE_NAME = "source";
 
     @Mixin
     private WorkloadOptions workloadOptions;
@@ -36,6 +40,11 @@ final class LocalRole extends FaultTestRole {
 
     @Option(names = "--concurrent-faults", description = "Most faults at one time (default: ${DEFAULT-VALUE}).")
     private int concurrency = 3;
+
+    @Option(
+            names = "--failovers",
+            description = "Failovers of the source, of each kind in turn (default: ${DEFAULT-VALUE}).")
+    private int failoverCount = 3;
 
     @Option(
             names = "--only",
@@ -53,6 +62,8 @@ final class LocalRole extends FaultTestRole {
     private boolean soak;
 
     private final List<InjectableFault> faults = new ArrayList<>();
+    private final List<TcpProxy> sourceProxies = new ArrayList<>();
+    private final Deque<SourceFailover.Kind> pendingFailovers = new ArrayDeque<>();
 
     @Override
     void runRole(RunReport report) {
@@ -62,20 +73,30 @@ final class LocalRole extends FaultTestRole {
             throw new IllegalArgumentException(
                     "--output or --data holds an earlier run; delete it or name another directory");
         }
-        try (PostgresServer server = PostgresServer.open(sourceDirectory, Map.of());
-                LocalCluster cluster = directories.createCluster(server.getDatabase("postgres"));
+        try (SourceServers servers = new SourceServers(directories.getDataDirectory());
+                TcpProxy writerProxy = TcpProxy.start(servers.getNewest().getPort());
+                LocalCluster cluster = directories.createCluster(
+                        writerProxy.routeDatabase(SourceServers.getDatabase(servers.getNewest())));
                 ObservedOffices offices = new ObservedOffices(cluster, report)) {
-            faults.add(FaultCatalog.createCrashFault("source", server));
-            faults.add(FaultCatalog.createCrashFault("office database", offices.getOfficeServer()));
+            faults.add(FaultCatalog.createCrashFault(SOURCE_NAME, servers::getNewest));
+            faults.add(FaultCatalog.createCrashFault("office database", offices::getOfficeServer));
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
                 cluster.createAllTokens();
                 workload.startWriters();
-                startRelays(cluster, server.getPort());
+                startRelays(cluster, servers.getNewest().getPort());
                 startOffices(cluster, offices, workload.getOfficeIds());
-                injectFaults(cluster, workload, offices, report);
+                selectFaults(cluster);
+                SourceFailover failover = new SourceFailover(
+                        servers,
+                        cluster,
+                        workload,
+                        writerProxy,
+                        sourceProxies,
+                        new SplittableRandom(workloadOptions.seed));
+                injectFaults(cluster, workload, failover, offices, report);
             }
             report.logEvent("writes and faults have ended");
-            offices.checkPromises();
+            offices.checkPromises(servers.openBranches());
             checkNodes(cluster, report);
         }
     }
@@ -83,6 +104,7 @@ final class LocalRole extends FaultTestRole {
     private void startRelays(LocalCluster cluster, int sourcePort) {
         for (int index = 0; index < relayCount; index++) {
             TcpProxy proxy = cluster.startProxy(sourcePort);
+            sourceProxies.add(proxy);
             RelayProcess relay = cluster.startRelay(
                     proxy.routeDatabase(cluster.getSource()),
                     retention.formatArguments().toArray(String[]::new));
@@ -113,16 +135,49 @@ final class LocalRole extends FaultTestRole {
                 (relay, proxies) -> faults.addAll(FaultCatalog.listLinkFaults("relay link", relay.getName(), proxies)));
     }
 
-    private void injectFaults(
-            LocalCluster cluster, ScenarioWorkload workload, ObservedOffices offices, RunReport report) {
+    private void selectFaults(LocalCluster cluster) {
         List<String> soakedNodes = List.of(
                 cluster.getRelays().getFirst().getName(),
                 cluster.getOffices().getFirst().getName());
         faults.removeIf(fault -> soak && fault.endsProcess() && soakedNodes.contains(fault.targetName()));
         faults.removeIf(fault -> !kindPattern.matcher(fault.kind()).find());
-        if (faults.isEmpty()) {
+        List<SourceFailover.Kind> kinds = Stream.of(SourceFailover.Kind.values())
+                .filter(kind -> kindPattern.matcher(kind.label).find())
+                .toList();
+        for (int index = 0; index < failoverCount && !kinds.isEmpty(); index++) {
+            pendingFailovers.add(kinds.get(index % kinds.size()));
+        }
+        if (faults.isEmpty() && pendingFailovers.isEmpty()) {
             throw new IllegalArgumentException("--only " + kindPattern + " matches no kind of fault");
         }
+        if (concurrency == 0) {
+            pendingFailovers.clear();
+        } else if (faults.isEmpty()) {
+            concurrency = 0;
+        }
+    }
+
+    private void runNextFailover(
+            SourceFailover failover, SplittableRandom seeds, ObservedOffices offices, RunReport report) {
+        SourceFailover.Kind kind = pendingFailovers.remove();
+        List<InjectableFault> otherFaults = faults.stream()
+                .filter(fault -> !fault.targetName().equals(SOURCE_NAME))
+                .toList();
+        int otherFaultCount = otherFaults.isEmpty() ? 0 : concurrency - 1;
+        report.logEvent(kind.label);
+        report.addCount(FaultInjector.KIND_COUNTER_PREFIX + kind.label, 1);
+        failover.runFailover(
+                kind,
+                () -> new FaultInjector(otherFaults, otherFaultCount, seeds, offices::countObservedStates, report),
+                offices::checkConvergence);
+    }
+
+    private void injectFaults(
+            LocalCluster cluster,
+            ScenarioWorkload workload,
+            SourceFailover failover,
+            ObservedOffices offices,
+            RunReport report) {
         Instant startTime = Instant.now();
         Optional<ResourceSampler> sampler = soak ? Optional.of(new ResourceSampler(cluster, report)) : Optional.empty();
         try (BackgroundTasks sampling = new BackgroundTasks(report)) {
@@ -130,7 +185,7 @@ final class LocalRole extends FaultTestRole {
             BooleanSupplier isComplete = () -> workload.isComplete(startTime)
                     && (concurrency == 0 || report.getCount(FaultInjector.COUNTER) >= faultCount);
             SplittableRandom seeds = new SplittableRandom(~workloadOptions.seed);
-            while (!report.hasFailed() && !isComplete.getAsBoolean()) {
+            while (!report.hasFailed() && !(isComplete.getAsBoolean() && pendingFailovers.isEmpty())) {
                 long roundEnd = report.getCount(FaultInjector.COUNTER) + FAULTS_PER_ROUND;
                 try (FaultInjector _ =
                         new FaultInjector(faults, concurrency, seeds, offices::countObservedStates, report)) {
@@ -140,6 +195,9 @@ final class LocalRole extends FaultTestRole {
                             () -> isComplete.getAsBoolean() || report.getCount(FaultInjector.COUNTER) >= roundEnd);
                 }
                 offices.checkConvergence();
+                if (!report.hasFailed() && !pendingFailovers.isEmpty()) {
+                    runNextFailover(failover, seeds, offices, report);
+                }
                 cluster.findUnexpectedExits().forEach(report::addFailure);
             }
         }

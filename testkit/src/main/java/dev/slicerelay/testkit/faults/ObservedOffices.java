@@ -11,10 +11,12 @@ import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.history.CommitRecorder;
 import dev.slicerelay.testkit.history.HistoryChecker;
 import dev.slicerelay.testkit.history.OfficeObserver;
+import dev.slicerelay.testkit.history.SourceBranch;
 import dev.slicerelay.testkit.oracle.ResolvedRules;
 import dev.slicerelay.testkit.oracle.SliceOracle;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,9 +91,14 @@ final class ObservedOffices implements AutoCloseable {
 
     /** Checks convergence, every observed state and the final state. Writes and faults must have ended. */
     void checkPromises() {
+        checkPromises(List.of(new SourceBranch(cluster.getSource(), Instant.MAX)));
+    }
+
+    /** As {@link #checkPromises()}, for a source that has had the primaries {@code sources}. */
+    void checkPromises(List<SourceBranch> sources) {
         checkConvergence();
         observers.values().forEach(OfficeObserver::close);
-        observers.keySet().forEach(office -> checkHistory(cluster.getSource(), office.getOfficeId(), report));
+        observers.keySet().forEach(office -> checkHistory(sources, office.getOfficeId(), report));
         observers.keySet().forEach(this::checkFinalState);
         String exceptions = cluster.runCommand("parked", "list", "--json").requireSuccess();
         if (!ResolvedRules.parseYaml(exceptions).isEmpty()) {
@@ -99,9 +106,9 @@ final class ObservedOffices implements AutoCloseable {
         }
     }
 
-    static void checkHistory(Database source, String officeId, RunReport report) {
+    static void checkHistory(List<SourceBranch> sources, String officeId, RunReport report) {
         HistoryChecker.CheckResult checkResult =
-                HistoryChecker.checkOffice(source, officeId, getObservationLog(officeId, report));
+                HistoryChecker.checkOffice(sources, officeId, getObservationLog(officeId, report));
         report.addCount("office states checked", checkResult.stateCount());
         report.addCount("office states in violation", checkResult.violationCount());
         checkResult.violations().forEach(report::addFailure);

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class ScenarioWorkload implements AutoCloseable {
     private static final int SCENARIO_WRITER_COUNT = 6;
     private static final int LOAD_WRITER_COUNT = 4;
+    private static final int EXTRA_WRITER_RATE = 10;
     private static final double ROLLBACK_PROBABILITY = 0.03;
     /** The number of transactions per second, of each kind, that stay open while later ones commit. */
     private static final double LATE_COMMIT_RATE = 0.4;
@@ -63,16 +64,32 @@ final class ScenarioWorkload implements AutoCloseable {
                 .toList();
         for (int index = 0; index < SCENARIO_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.rate, SCENARIO_WRITER_COUNT);
-            tasks.startTask(
-                    () -> writer.repeatAction(connection -> writer.runScenarioTransaction(connection, weighted)));
+            tasks.startTask(() ->
+                    writer.repeatAction(source, connection -> writer.runScenarioTransaction(connection, weighted)));
         }
         for (int index = 0; index < LOAD_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.loadRate, LOAD_WRITER_COUNT);
-            tasks.startTask(() -> writer.repeatAction(writer::runLoadTransaction));
+            tasks.startTask(() -> writer.repeatAction(source, writer::runLoadTransaction));
         }
         if (options.stepSeconds > 0) {
             tasks.startPeriodicTask(Duration.ofSeconds(options.stepSeconds), stepRunner::applyNextStep);
         }
+    }
+
+    /** Starts a slow writer of the load table at another server, which runs until the result is closed. */
+    BackgroundTasks startExtraWriter(Database database, SplittableRandom random) {
+        TransactionWriter writer = new TransactionWriter(random, EXTRA_WRITER_RATE, 1);
+        BackgroundTasks writerTasks = new BackgroundTasks(report);
+        writerTasks.startTask(() -> writer.repeatAction(database, writer::runLoadTransaction));
+        return writerTasks;
+    }
+
+    /** Runs the two actions between two steps, so that the promoted server lacks no step. */
+    void switchSource(Runnable promoteStandby, Runnable moveWriters) {
+        stepRunner.runBetweenSteps(() -> {
+            promoteStandby.run();
+            recorder.switchSource(moveWriters);
+        });
     }
 
     /** Returns true once the minimum duration since {@code startTime} has passed and every step has run. */
@@ -105,9 +122,9 @@ final class ScenarioWorkload implements AutoCloseable {
             meanIntervalNanos = TimeUnit.SECONDS.toNanos(writerCount) / totalRate;
         }
 
-        void repeatAction(Queries.ConnectionAction action) {
+        void repeatAction(Database database, Queries.ConnectionAction action) {
             while (tasks.sleepUnlessClosed(Duration.ofMillis(100))) {
-                try (Connection connection = source.connect()) {
+                try (Connection connection = database.connect()) {
                     Queries.execute(
                             connection, "SET deadlock_timeout = '50ms'; SET lock_timeout = '300ms'; SET jit = off");
                     connection.setAutoCommit(false);

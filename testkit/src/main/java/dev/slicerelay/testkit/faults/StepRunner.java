@@ -65,8 +65,12 @@ final class StepRunner {
         return completedStepCount >= scenario.manifest().steps().size();
     }
 
+    synchronized void runBetweenSteps(Runnable action) {
+        action.run();
+    }
+
     /** Applies the next step, if there is one. */
-    void applyNextStep() {
+    synchronized void applyNextStep() {
         List<ScenarioStep> steps = scenario.manifest().steps();
         if (steps.isEmpty() || (hasRunEveryStep() && !scenario.manifest().repeatSteps())) {
             return;

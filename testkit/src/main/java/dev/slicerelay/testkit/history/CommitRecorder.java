@@ -97,6 +97,12 @@ public final class CommitRecorder {
         }
     }
 
+    /** Runs {@code moveWriters} between two commits. The server that it moves them to may lack earlier records. */
+    public synchronized void switchSource(Runnable moveWriters) {
+        moveWriters.run();
+        recordedSlices.clear();
+    }
+
     private void recordSlices(Connection connection, String name) throws SQLException {
         SourceState state = new SourceState(connection);
         SortedMap<Integer, ResolvedRules> rulesByVersion = resolveRules(connection);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,38 @@ class HistoryCheckerTest {
 
         assertThat(HistoryChecker.checkOffice(source, "1", observationLog))
                 .isEqualTo(new HistoryChecker.CheckResult(1, 0, List.of()));
+    }
+
+    @Test
+    void acceptsChangeOfBranchOnlyForwardAndAfterAcceptance() throws SQLException {
+        Database promoted = PostgresServer.getShared().createDatabase();
+        try (Connection connection = promoted.connect()) {
+            connection.setAutoCommit(false);
+            CommitRecorder.createTables(connection);
+            CommitRecorder.addRules(connection, RULES);
+            Queries.execute(connection, """
+                    CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (1);
+                    CREATE TABLE item (id int PRIMARY KEY, version int); INSERT INTO item VALUES (1, 9)""");
+            new CommitRecorder(List.of("1")).commitTransaction(connection, "promoted");
+        }
+        checkStates("(1, 2), (2, 2)", "(1, 9)");
+        assertThat(checkBranches(promoted, Instant.MIN)).isEmpty();
+        assertThat(checkBranches(promoted, Instant.MAX))
+                .singleElement()
+                .asString()
+                .contains("not accepted");
+
+        checkStates("(1, 3), (2, 3)");
+        assertThat(checkBranches(promoted, Instant.MIN))
+                .singleElement()
+                .asString()
+                .contains("not accepted");
+    }
+
+    private List<String> checkBranches(Database promoted, Instant acceptedAt) {
+        List<SourceBranch> branches =
+                List.of(new SourceBranch(source, acceptedAt), new SourceBranch(promoted, Instant.MAX));
+        return HistoryChecker.checkOffice(branches, "1", observationLog).violations();
     }
 
     private void commitSql(String sql) throws SQLException {
