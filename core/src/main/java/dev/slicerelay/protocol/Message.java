@@ -36,7 +36,8 @@ public sealed interface Message {
             long transferId,
             int spooledChunkCount,
             long processId,
-            Availability availability, long acceptedMicros)
+            Availability availability,
+            long acceptedMicros)
             implements Message {
         /** Later than every acceptance, so that it causes no history to supersede the office's position. */
         public static final long UNKNOWN_ACCEPTANCE = Long.MAX_VALUE;
@@ -57,7 +58,16 @@ public sealed interface Message {
                 long schemaHash,
                 long transferId,
                 int spooledChunkCount) {
-            this(officeId, secret, report, schemaHash, transferId, spooledChunkCount, 0, Availability.AVAILABLE, UNKNOWN_ACCEPTANCE);
+            this(
+                    officeId,
+                    secret,
+                    report,
+                    schemaHash,
+                    transferId,
+                    spooledChunkCount,
+                    0,
+                    Availability.AVAILABLE,
+                    UNKNOWN_ACCEPTANCE);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -70,10 +80,10 @@ public sealed interface Message {
                     0,
                     0,
                     0,
-                    availability, UNKNOWN_ACCEPTANCE);
+                    availability,
+                    UNKNOWN_ACCEPTANCE);
         }
     }
-
 
     /**
      * Asks whether a relay has been ready for the last {@code minReadyMillis}, in a history whose {@link

@@ -58,7 +58,8 @@ public final class MessageCodec {
                         m.transferId(),
                         m.spooledChunkCount(),
                         m.processId(),
-                        m.availability(), m.acceptedMicros());
+                        m.availability(),
+                        m.acceptedMicros());
             case Probe m -> writeFields(output, 2, Message.VERSION, m.minReadyMillis(), m.minAcceptedMicros());
             case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
             case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
@@ -138,7 +139,8 @@ public final class MessageCodec {
                         input.readVarint(),
                         readCount(input),
                         input.readVarint(),
-                        input.readEnum(Hello.Availability.values()), input.readVarint());
+                        input.readEnum(Hello.Availability.values()),
+                        input.readVarint());
             case 2 -> new Probe(readCount(input), input.readVarint());
             case 3 -> new AdminRequest(input.readBytes(), input.readString());
             case 4 -> new AdminResponse(input.readString(), input.readBoolean());

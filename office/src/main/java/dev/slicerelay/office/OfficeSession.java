@@ -111,7 +111,8 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.findTransferId().orElse(inspections.getLastInspectionId()),
                 receiver.getSpooledChunkCount(),
                 processId,
-                Message.Hello.Availability.AVAILABLE, positionAcceptedMicros));
+                Message.Hello.Availability.AVAILABLE,
+                positionAcceptedMicros));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */

@@ -8,10 +8,11 @@ BEGIN
 END $$;
 SELECT slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;
 
--- Also false if a relay has truncated a segment between the caller's snapshot and its locks.
-CREATE OR REPLACE FUNCTION slicerelay.has_markers() RETURNS boolean LANGUAGE plpgsql STABLE
+-- TRUNCATE is not MVCC-safe, so the segments are locked before the snapshot of the check is taken. That needs READ COMMITTED.
+CREATE OR REPLACE FUNCTION slicerelay.has_markers() RETURNS boolean LANGUAGE plpgsql
 SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
+    PERFORM FROM slicerelay.journal_tuple WHERE false;
     RETURN EXISTS (SELECT FROM slicerelay.journal_0 WHERE stripe = 16) AND EXISTS (SELECT FROM slicerelay.journal_1 WHERE stripe = 16)
         AND EXISTS (SELECT FROM slicerelay.journal_2 WHERE stripe = 16) AND EXISTS (SELECT FROM slicerelay.journal_3 WHERE stripe = 16);
 END $$;
@@ -36,7 +37,7 @@ BEGIN
         RETURN;
     END IF;
     PERFORM FROM slicerelay.journal_state FOR UPDATE;
-    -- The first call has locked the segments, so this snapshot is later than any truncation of them.
+    -- Another relay may have repaired the journal meanwhile.
     IF slicerelay.has_markers() THEN
         RETURN;
     END IF;

@@ -27,7 +27,7 @@ class FaultRunTest {
                     "--data=" + data,
                     "--seed=1",
                     "--faults=20",
-"--failovers=1",
+                    "--failovers=1",
                     "--concurrent-faults=2",
                     "--relays=2",
                     "--step-seconds=5",
