@@ -19,7 +19,8 @@ public record Warning(Kind kind, String text) {
         CREDENTIALS_LOST,
         OFFICE_WAL_LARGE,
         FOREIGN_KEY_UNMET,
-        OFFICE_NEEDS_UPGRADE
+        OFFICE_NEEDS_UPGRADE,
+        CHECKPOINT_FAILED
     }
 
     /** Returns this warning as reported by {@code node}, such as "Office 7". */

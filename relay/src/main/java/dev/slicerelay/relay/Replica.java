@@ -326,7 +326,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
                     if (current.mirror().equals(mirror)) {
                         LOG.warn("Cannot write a checkpoint to {}: {}", storeDirectory, failure.getMessage());
                         checkpointWarnings = List.of(new Warning(
-                                Warning.Kind.JOURNAL_PINNED,
+                                Warning.Kind.CHECKPOINT_FAILED,
                                 "Cannot write a checkpoint to " + storeDirectory + ", so a restart may need a rebuild: "
                                         + failure.getMessage()));
                     }
