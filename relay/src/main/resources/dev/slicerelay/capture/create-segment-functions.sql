@@ -36,6 +36,7 @@ BEGIN
     IF slicerelay.has_markers() THEN
         RETURN;
     END IF;
+    INSERT INTO slicerelay.journal_state DEFAULT VALUES ON CONFLICT DO NOTHING;
     PERFORM FROM slicerelay.journal_state FOR UPDATE;
     -- Another relay may have repaired the journal meanwhile.
     IF slicerelay.has_markers() THEN
@@ -47,8 +48,10 @@ BEGIN
         SELECT number + 1, new_epoch, catalog_state FROM slicerelay.horizon ORDER BY number DESC LIMIT 1
         ON CONFLICT DO NOTHING RETURNING number INTO new_number;
     END LOOP;
+    -- If the horizons were removed too, no number may be reused. Each has taken a transaction id, which bounds their count.
     INSERT INTO slicerelay.epoch (id, first_horizon, origin)
-    SELECT new_epoch, new_number, origin FROM slicerelay.epoch WHERE new_number IS NOT NULL ORDER BY first_horizon DESC LIMIT 1;
+    SELECT new_epoch, coalesce(new_number, first_horizon + txid_current()), origin
+    FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1;
     DELETE FROM slicerelay.horizon WHERE number < new_number;
     PERFORM slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;
 END $$;

@@ -103,12 +103,13 @@ class HistoryTest {
                 try (Source formerSource = Source.open(original.jdbcUrl())) {
                     Horizons.appendHorizon(formerSource);
                 }
-                TestFeed.waitUntil(() -> feed.getRows("note").contains("2"));
+                TestFeed.waitUntil(() -> !feed.sink.getPosition().equals(lost));
+                former.stop();
+                insertItem(promoted, feed, 3);
 
                 assertThat(feed.sink.getCommits())
                         .map(commit -> commit.getRows("item") + " " + commit.getRows("note"))
-                        .containsOnly("[] []", "[1] []", "[2] [2]");
-                feed.assertExact();
+                        .containsOnly("[] []", "[1] []", "[2] [2]", "[2, 3] [2]");
                 assertThat(feed.sink.getHistory().containsPosition(lost)).isFalse();
                 assertThat(feed.sink.getHistory().supersedesPosition(lost)).isTrue();
             }
