@@ -1,5 +1,6 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.capture.JournalPins;
 import dev.slicerelay.capture.JournalRotation;
 import dev.slicerelay.capture.Publications;
 import dev.slicerelay.capture.TablesAwaitingInit;
@@ -18,7 +19,8 @@ final class SourceWarnings {
             TablesAwaitingInit::readWarnings,
             SynchronousStandbys::readWarnings,
             Publications::readWarnings,
-            JournalRotation::readWarnings);
+            JournalRotation::readWarnings,
+            JournalPins::readWarnings);
 
     private interface WarningReader {
         List<Warning> readWarnings(Connection connection) throws SQLException;

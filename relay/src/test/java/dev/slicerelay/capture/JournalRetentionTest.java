@@ -36,7 +36,7 @@ class JournalRetentionTest {
             strings = {
                 "TRUNCATE slicerelay.journal_0",
                 "DELETE FROM slicerelay.journal_0",
-"TRUNCATE slicerelay.journal_0, slicerelay.journal_state, slicerelay.journal_lease, slicerelay.horizon",
+                "TRUNCATE slicerelay.journal_0, slicerelay.journal_state, slicerelay.journal_lease, slicerelay.horizon",
                 "TRUNCATE slicerelay.journal_0, slicerelay.journal_1, slicerelay.journal_2, slicerelay.journal_3"
             })
     void everyFeedRebuildsAfterRemovalOfUnreadRecords(String removal) {

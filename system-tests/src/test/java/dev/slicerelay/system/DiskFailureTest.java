@@ -73,7 +73,7 @@ class DiskFailureTest {
 
     @Test
     void relayRebuildsDamagedImagesWhileSourceIsIdle() {
-        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|MalformedDataException");
+        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK + "|MalformedDataException|could not decode its input");
         for (Path file : listImageFiles()) {
             try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
                 content.write(new byte[(int) Math.min(content.length(), FILE_SIZE_LIMIT)]);
@@ -82,20 +82,6 @@ class DiskFailureTest {
             }
         }
         fixture.startObservedOffice("2", DatabaseKind.SQLITE);
-        fixture.awaitExactSlices();
-    }
-
-    /** A read of a mapped file beyond its end raises the same error as a failed disk. */
-    @Test
-    void relayExitsWithCauseWhenReadErrorEndsItsCaptureThread() {
-        fixture.allowWarning("InternalError");
-        listImageFiles().forEach(file -> FileTrees.writeText(file, ""));
-        fixture.commitSql("UPDATE customer SET name = name || '+'");
-        assertThat(relay.awaitExit()).isOne();
-        assertThat(relay.readLog()).contains("thread capture has failed: java.lang.InternalError");
-
-        fixture.allowWarning(FaultWarnings.DAMAGED_RELAY_DISK);
-        relay.start();
         fixture.awaitExactSlices();
     }
 

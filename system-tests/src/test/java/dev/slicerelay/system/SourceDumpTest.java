@@ -37,7 +37,8 @@ class SourceDumpTest {
         owner.execute("UPDATE customer SET name = 'changed'; SELECT slicerelay.rotate_journal('0')");
         owner.execute("DELETE FROM customer WHERE id = 1");
 
-        assertThat(owner.queryRows("SELECT old_row FROM slicerelay.journal_1 WHERE xid IS NOT NULL")).containsExactly("(1,1,changed)");
+        assertThat(owner.queryRows("SELECT old_row FROM slicerelay.journal_1 WHERE xid IS NOT NULL"))
+                .containsExactly("(1,1,changed)");
         assertThat(dumpSchema()).isEqualTo(expectedLines);
     }
 
