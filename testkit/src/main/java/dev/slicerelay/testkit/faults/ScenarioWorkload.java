@@ -65,11 +65,11 @@ final class ScenarioWorkload implements AutoCloseable {
         for (int index = 0; index < SCENARIO_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.rate, SCENARIO_WRITER_COUNT);
             tasks.startTask(() ->
-                    writer.repeatAction(source, connection -> writer.runScenarioTransaction(connection, weighted)));
+                    writer.repeatAction(source, tasks, connection -> writer.runScenarioTransaction(connection, weighted)));
         }
         for (int index = 0; index < LOAD_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.loadRate, LOAD_WRITER_COUNT);
-            tasks.startTask(() -> writer.repeatAction(source, writer::runLoadTransaction));
+            tasks.startTask(() -> writer.repeatAction(source, tasks, writer::runLoadTransaction));
         }
         if (options.stepSeconds > 0) {
             tasks.startPeriodicTask(Duration.ofSeconds(options.stepSeconds), stepRunner::applyNextStep);
@@ -80,7 +80,7 @@ final class ScenarioWorkload implements AutoCloseable {
     BackgroundTasks startExtraWriter(Database database, SplittableRandom random) {
         TransactionWriter writer = new TransactionWriter(random, EXTRA_WRITER_RATE, 1);
         BackgroundTasks writerTasks = new BackgroundTasks(report);
-        writerTasks.startTask(() -> writer.repeatAction(database, writer::runLoadTransaction));
+        writerTasks.startTask(() -> writer.repeatAction(database, writerTasks, writer::runLoadTransaction));
         return writerTasks;
     }
 
@@ -122,8 +122,8 @@ final class ScenarioWorkload implements AutoCloseable {
             meanIntervalNanos = TimeUnit.SECONDS.toNanos(writerCount) / totalRate;
         }
 
-        void repeatAction(Database database, Queries.ConnectionAction action) {
-            while (tasks.sleepUnlessClosed(Duration.ofMillis(100))) {
+        void repeatAction(Database database, BackgroundTasks owner, Queries.ConnectionAction action) {
+            while (owner.sleepUnlessClosed(Duration.ofMillis(100))) {
                 try (Connection connection = database.connect()) {
                     Queries.execute(
                             connection, "SET deadlock_timeout = '50ms'; SET lock_timeout = '300ms'; SET jit = off");
@@ -132,7 +132,7 @@ final class ScenarioWorkload implements AutoCloseable {
                     do {
                         dueNanos = System.nanoTime() + random.nextLong(2 * meanIntervalNanos);
                         action.run(connection);
-                    } while (tasks.sleepUnlessClosed(Duration.ofNanos(dueNanos - System.nanoTime())));
+                    } while (owner.sleepUnlessClosed(Duration.ofNanos(dueNanos - System.nanoTime())));
                 } catch (SQLException e) {
                     if (!Queries.isTransient(e)) {
                         throw new IllegalStateException("A source write failed: " + e.getMessage(), e);
