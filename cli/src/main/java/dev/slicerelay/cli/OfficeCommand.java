@@ -69,9 +69,10 @@ final class OfficeCommand implements Callable<Integer> {
                 .adopt(adopt)
                 .spoolDirectory(spoolDirectory)
                 .deliveryLog(deliveryLog);
-        try (HeapLimiter _ = new HeapLimiter();
+        try (ThreadFailureHandler failureHandler = new ThreadFailureHandler();
+                HeapLimiter _ = new HeapLimiter();
                 Office office = builder.start();
-                ShutdownHook _ = new ShutdownHook(office::close)) {
+                ShutdownHook _ = new ShutdownHook(failureHandler.closeBefore(office::close))) {
             office.awaitTermination();
         }
         return ExitCode.OK;

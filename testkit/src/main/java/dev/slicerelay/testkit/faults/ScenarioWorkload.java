@@ -64,8 +64,8 @@ final class ScenarioWorkload implements AutoCloseable {
                 .toList();
         for (int index = 0; index < SCENARIO_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.rate, SCENARIO_WRITER_COUNT);
-            tasks.startTask(() ->
-                    writer.repeatAction(source, tasks, connection -> writer.runScenarioTransaction(connection, weighted)));
+            tasks.startTask(() -> writer.repeatAction(
+                    source, tasks, connection -> writer.runScenarioTransaction(connection, weighted)));
         }
         for (int index = 0; index < LOAD_WRITER_COUNT; index++) {
             TransactionWriter writer = new TransactionWriter(seeds.split(), options.loadRate, LOAD_WRITER_COUNT);
