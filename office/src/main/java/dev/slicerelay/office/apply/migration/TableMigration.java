@@ -1,8 +1,11 @@
 package dev.slicerelay.office.apply.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -94,16 +97,53 @@ final class TableMigration {
 
     /** Renames through temporary names, since columns may have swapped theirs. */
     private void renameColumns() throws SQLException {
-        List<String> newNames = new ArrayList<>();
+        List<ColumnMapping> renamed = new ArrayList<>();
         for (ColumnMapping column : mapping.columns()) {
             if (column.previous() != null
                     && !column.previous().name().equals(column.column().name())) {
-                statements.renameColumn(name, column.previous().name(), SqlText.OWN_PREFIX + newNames.size());
-                newNames.add(column.column().name());
+                statements.renameColumn(name, column.previous().name(), SqlText.OWN_PREFIX + renamed.size());
+                renamed.add(column);
             }
         }
-        for (int index = 0; index < newNames.size(); index++) {
-            statements.renameColumn(name, SqlText.OWN_PREFIX + index, newNames.get(index));
+        for (int index = 0; index < renamed.size(); index++) {
+            ColumnMapping column = renamed.get(index);
+            if (dialect.readCatalog()
+                    .getTable(name)
+                    .findColumn(column.column().name())
+                    .isEmpty()) {
+                statements.renameColumn(
+                        name, SqlText.OWN_PREFIX + index, column.column().name());
+            } else {
+                replaceLocalColumn(
+                        SqlText.OWN_PREFIX + index, column.column().name(), requireNonNull(column.previous()));
+            }
+        }
+    }
+
+    /**
+     * Gives a column the name of an empty local one, which is usually a dropped column that a view has kept. The values move
+     * there, so that the view reads them. A column of a key cannot move, so the local column gets another name instead.
+     */
+    private void replaceLocalColumn(String currentName, String newName, Column column) throws SQLException {
+        requireEmptyColumn(newName);
+        LocalCatalog catalog = dialect.readCatalog();
+        String unusedName = newName;
+        while (catalog.getTable(name).findColumn(unusedName).isPresent()) {
+            unusedName += TableRemovals.DISPLACED_SUFFIX;
+        }
+        List<String> keyColumns = new ArrayList<>(catalog.getTable(name).getPrimaryKey());
+        catalog.getForeignKeysFrom(name).forEach(key -> keyColumns.addAll(key.childColumns()));
+        catalog.getForeignKeysTo(name).forEach(key -> keyColumns.addAll(key.parentColumns()));
+        if (keyColumns.contains(currentName)) {
+            statements.renameColumn(name, newName, unusedName);
+            statements.renameColumn(name, currentName, newName);
+        } else {
+            statements.renameColumn(name, currentName, unusedName);
+            statements.retypeColumn(
+                    name,
+                    new Column(column.id(), newName, column.kind(), column.scale(), column.sqlType(), false),
+                    SqlText.quoteName(unusedName));
+            removeColumn(unusedName);
         }
     }
 
@@ -114,10 +154,10 @@ final class TableMigration {
             boolean hasInitialValue = !columnMapping.expression().equals(SchemaMapping.NO_VALUE);
             if (local.findIndex(local.listLocalColumns(previous), column.name()) < 0) {
                 statements.addColumn(name, hasInitialValue ? column : column.withInitialValue(null));
-            } else if (hasValues(column.name())) {
-                throw new OfficeDatabaseException("the source has added column " + column.name() + " to table " + name
-                        + ", which would overwrite the local column of that name; rename or drop the local column");
-            } else if (hasInitialValue) {
+                return;
+            }
+            requireEmptyColumn(column.name());
+            if (hasInitialValue) {
                 unwrittenValues.put(mapping.columns().indexOf(columnMapping), columnMapping.expression());
             }
             return;
@@ -162,8 +202,10 @@ final class TableMigration {
         }
     }
 
-    private boolean hasValues(String column) throws SQLException {
-        return session.hasRows(
-                "SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(column) + " IS NOT NULL");
+    private void requireEmptyColumn(String column) throws SQLException {
+        if (session.hasRows("SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(column) + " IS NOT NULL")) {
+            throw new OfficeDatabaseException("the source has added column " + column + " to table " + name
+                    + ", which would overwrite the local column of that name; rename or drop the local column");
+        }
     }
 }

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * and it is migrated with its local additions if it returns. It keeps its foreign keys only while a row may stay in it.
  */
 public final class TableRemovals {
-    private static final String DISPLACED_SUFFIX = "_retired";
+    static final String DISPLACED_SUFFIX = "_retired";
 
     private final Dialect dialect;
     private final LocalCatalog catalog;

@@ -109,6 +109,18 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void showsViewTheColumnThatTakesTheNameOfADroppedOne() throws SQLException {
+        selectSchema("item: id integer; cost integer; new_cost text");
+        office.reconcileRows("item|1|5|five");
+        office.executeSql("CREATE VIEW costs AS SELECT id, cost FROM item");
+
+        selectSchema("item: id integer; cost#3 text");
+
+        assertThat(office.reconcileRows("item|1|five")).isZero();
+        assertThat(office.queryRows("SELECT * FROM costs, item")).containsExactly("1|five|1|five");
+    }
+
+    @Test
     void renamesDespiteBrokenView() throws SQLException {
         assumeTrue(engine == Engine.SQLITE, "PostgreSQL allows no broken view");
         selectSchema("item: id integer; cost integer");
