@@ -7,9 +7,11 @@ import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Ports;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@Tag("optional")
 final class ConsoleBrowserTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
