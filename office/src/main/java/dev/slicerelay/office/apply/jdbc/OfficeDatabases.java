@@ -26,6 +26,7 @@ public final class OfficeDatabases {
      * @throws OfficeDatabaseException if a later attempt may succeed
      */
     public static OfficeDatabase open(String target, String officeId, String sourceId, boolean adopt) {
+        SqliteBackend.requireSafeDriver();
         JdbcOfficeDatabase database = new JdbcOfficeDatabase(createBackend(target), officeId, sourceId);
         try {
             if (!adopt) {

@@ -31,7 +31,7 @@ public final class SqliteBackend implements Backend {
     private static final int WRITER_CACHE_KIB = 1024;
 
     private static final int READER_CACHE_KIB = 256;
-    private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.53");
+    private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.55");
 
     /** Closing any descriptor of a file releases the process's lock on it, so no lock file may be opened twice. */
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -43,7 +43,6 @@ public final class SqliteBackend implements Backend {
     private @Nullable FileIdentity writtenFile;
 
     public SqliteBackend(Path path) {
-        requireSafeDriver(SQLiteJDBCLoader.getVersion());
         try {
             Path directory = requireNonNull(path.toAbsolutePath().getParent());
             if (Files.isDirectory(path)) {
@@ -60,9 +59,13 @@ public final class SqliteBackend implements Backend {
     }
 
     /**
-     * An embedding application's dependency management may replace the driver. Migrations need DROP NOT NULL, and {@link
-     * WalCheckpointer} would expose the WAL-reset bug of the versions before 3.51.3.
+     * An embedding application's dependency management may replace the driver. After a rollback, earlier versions can
+     * lose committed pages of a temporary database, such as that of any office's pending changes.
      */
+    public static void requireSafeDriver() {
+        requireSafeDriver(SQLiteJDBCLoader.getVersion());
+    }
+
     static void requireSafeDriver(String version) {
         if (version.matches("[0-9.]+")
                 && ModuleDescriptor.Version.parse(version).compareTo(MIN_DRIVER_VERSION) < 0) {
