@@ -83,7 +83,7 @@ final class LocalRole extends FaultTestRole {
             try (ScenarioWorkload workload = new ScenarioWorkload(workloadOptions, cluster, report)) {
                 cluster.createAllTokens();
                 workload.startWriters();
-                startRelays(cluster, servers.getNewest().getPort());
+                startRelays(cluster, servers.getNewest());
                 startOffices(cluster, offices, workload.getOfficeIds());
                 selectFaults(cluster);
                 SourceFailover failover = new SourceFailover(
@@ -101,12 +101,12 @@ final class LocalRole extends FaultTestRole {
         }
     }
 
-    private void startRelays(LocalCluster cluster, int sourcePort) {
+    private void startRelays(LocalCluster cluster, PostgresServer server) {
         for (int index = 0; index < relayCount; index++) {
-            TcpProxy proxy = cluster.startProxy(sourcePort);
+            TcpProxy proxy = cluster.startProxy(server.getPort());
             sourceProxies.add(proxy);
             RelayProcess relay = cluster.startRelay(
-                    proxy.routeDatabase(cluster.getSource()),
+                    proxy.routeDatabase(SourceServers.getDatabase(server)),
                     retention.formatArguments().toArray(String[]::new));
             faults.addAll(FaultCatalog.listProcessFaults("relay", relay));
             faults.addAll(FaultCatalog.listDiskFaults(relay));
