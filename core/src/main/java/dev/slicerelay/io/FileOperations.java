@@ -37,8 +37,13 @@ public final class FileOperations {
 
     /** Makes the content of a file, or the entries of a directory, durable. */
     public static void syncFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
+        // Windows cannot open a directory, and flushes only a file that is open for writing.
+        boolean isPosix = path.getFileSystem().supportedFileAttributeViews().contains("posix");
+        if (isPosix || !Files.isDirectory(path)) {
+            try (FileChannel channel =
+                    FileChannel.open(path, isPosix ? StandardOpenOption.READ : StandardOpenOption.WRITE)) {
+                channel.force(true);
+            }
         }
         syncListener.accept(path);
     }
@@ -60,10 +65,7 @@ public final class FileOperations {
         } finally {
             Files.deleteIfExists(temporary);
         }
-        // Windows cannot open a directory.
-        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
-            syncFile(directory);
-        }
+        syncFile(directory);
     }
 
     /** Returns the CRC-32C of the first {@code length} bytes of {@code data}. */
