@@ -2,6 +2,7 @@ package dev.slicerelay.testkit.faults;
 
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.nio.file.Files;
