@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -165,6 +167,36 @@ class MigrationRefusalTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT price.id, price_retired.id FROM price, price_retired"))
                 .containsExactly("8|1");
         assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED price_retired|1", "RETAINED product|1");
+    }
+
+    @Test
+    void evictsAndRemovesManyRowsOfOwnTablesWithCascadingKey() throws SQLException {
+        selectSchema(SUPPLIER);
+        office.reconcileRows();
+        office.executeSql(
+                "CREATE TABLE product (id integer PRIMARY KEY, supplier_id integer NOT NULL)",
+                "CREATE TABLE price (id integer PRIMARY KEY, product_id integer NOT NULL REFERENCES product ON DELETE CASCADE)");
+        String[] rows = Stream.concat(
+                        Stream.of("product|0|1", "product|1|1"),
+                        IntStream.range(0, 10_000).mapToObj(id -> "price|" + id + "|" + id % 2))
+                .toArray(String[]::new);
+        selectSchema(SUPPLIER, PRODUCT, PRICE);
+        office.reconcileRows(rows);
+        addNote();
+
+        selectSchema(SUPPLIER, SUPPLIED_PRODUCT, PRICE);
+        office.reconcileRows(rows);
+
+        assertThat(office.queryRows("SELECT product_id, count(*) FROM price GROUP BY 1")).containsExactly("1|5000");
+        assertThat(office.getDatabase().getReport().heldCount()).isEqualTo(5002);
+
+        selectSchema(SUPPLIER);
+        office.reconcileRows();
+
+        assertThat(office.queryRows("SELECT id FROM price, note")).containsExactly("1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED price|1", "RETAINED product|1");
+        // Product 1 still lacks its supplier.
+        assertThat(listWarningKinds()).containsExactly(Warning.Kind.FOREIGN_KEY_UNMET);
     }
 
     private void selectSchema(String... tables) {
