@@ -68,6 +68,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [How the fault test knows the right answer](fault-test.md)
 - [Soaks](soak.md)
 - [Independent audit of the promises](promise-audit.md)
+- [Refusals inside a migration](migration-refusals.md)
 - [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)

@@ -1,13 +1,13 @@
 package dev.slicerelay.office.apply.jdbc;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.Warning;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -187,7 +187,8 @@ class MigrationRefusalTest extends OfficeTestBase {
         selectSchema(SUPPLIER, SUPPLIED_PRODUCT, PRICE);
         office.reconcileRows(rows);
 
-        assertThat(office.queryRows("SELECT product_id, count(*) FROM price GROUP BY 1")).containsExactly("1|5000");
+        assertThat(office.queryRows("SELECT product_id, count(*) FROM price GROUP BY 1"))
+                .containsExactly("1|5000");
         assertThat(office.getDatabase().getReport().heldCount()).isEqualTo(5002);
 
         selectSchema(SUPPLIER);
