@@ -160,6 +160,10 @@ public final class Office implements AutoCloseable {
                     databaseTarget, token.officeId(), Long.toHexString(token.installationId()), adopt));
         } catch (OfficeDatabaseException e) {
             LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
+            tokenFile
+                    .getDialer()
+                    .connect(FailoverPolicy.rankRelays(token.officeId(), relays), null, 0)
+                    .ifPresent(connection -> FailureReporter.reportFailure(connection, token, e));
             return Optional.empty();
         }
     }

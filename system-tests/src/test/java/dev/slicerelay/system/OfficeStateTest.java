@@ -110,7 +110,7 @@ final class OfficeStateTest {
     @Test
     void failingOfficeIsSkippedOnlyAfterItHasStopped() {
         ShopSchema.install(fixture);
-        fixture.allowWarning("Cannot update the office database");
+        fixture.allowWarning("Cannot (open|update) the office database");
         cluster.startRelay();
         cluster.startOffice("1", DatabaseKind.SQLITE);
         OfficeProcess office = cluster.startOffice("2", DatabaseKind.POSTGRESQL);
@@ -133,8 +133,37 @@ final class OfficeStateTest {
                 .contains("Office 1: exact", "Office 2: not verified", "not currently accepting");
 
         office.kill();
+        OfficeProcess starting = cluster.startOffice("3", office.getDatabase(), cluster.getRelayAddresses());
+        waitForState("3", "failing");
+        starting.kill();
         waitForState("2", "disconnected");
+        waitForState("3", "disconnected");
         assertThat(cluster.runHelperCommand("wait").requireSuccess()).contains("not connected: 2, 3");
+    }
+
+    @Test
+    void verifyFailsWhileARetainedRowHasNoParent() {
+        fixture.commitSql("CREATE TABLE branch (id integer PRIMARY KEY); INSERT INTO branch VALUES (1), (2);"
+                + "CREATE TABLE supplier (id integer PRIMARY KEY, branch_id integer); INSERT INTO supplier VALUES (5, 2);"
+                + "CREATE TABLE product (id integer PRIMARY KEY, branch_id integer, supplier_id integer);"
+                + "INSERT INTO product VALUES (1, 1, 5)");
+        fixture.installRules(
+                "{offices: branch, rules: [{table: supplier, office_column: branch_id}, {table: product, office_column: branch_id}]}");
+        cluster.startRelay();
+        Database database = cluster.startOffice("1", DatabaseKind.SQLITE).getDatabase();
+        fixture.awaitExactSlices();
+        database.execute("CREATE TABLE note (product_id integer REFERENCES product)");
+        database.execute("INSERT INTO note VALUES (1)");
+
+        fixture.commitSql(
+                "UPDATE product SET branch_id = 2; ALTER TABLE product ADD FOREIGN KEY (supplier_id) REFERENCES supplier");
+
+        waitForOffice("1", status -> status.at("/warnings/0/kind").asText().equals("foreign_key_unmet"));
+        assertThat(runFailingCommand("verify")).containsPattern("Warning: Office 1: .*product");
+        database.execute("DELETE FROM note");
+        cluster.runHelperCommand("parked", "retry").requireSuccess();
+        waitForOffice("1", status -> status.path("warnings").isEmpty());
+        cluster.runHelperCommand("verify").requireSuccess();
     }
 
     @Test
