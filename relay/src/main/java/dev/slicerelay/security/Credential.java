@@ -32,12 +32,34 @@ record Credential(String uid, String officeId, long createdMicros, Secret secret
     }
 
     /**
-     * The token's relation to the offices table, in one history of the source.
+     * The token's relation to the offices table. The horizons are valid in one history only.
      *
      * @param observedHorizon the horizon to which {@code officeExists} refers
      * @param absentSinceMicros when the office's row was removed, or 0 if it exists and the token is not suspended
      */
-    record Presence(long firstHorizon, long observedHorizon, boolean officeExists, long absentSinceMicros) {
+    record Presence(
+            long firstHorizon,
+            long observedHorizon,
+            boolean officeExists,
+            long absentSinceMicros,
+            boolean suspended,
+            long reinstatementCount) {
+        /** Returns {@code stored} with the suspension or reinstatement of this version that it lacks, if any. */
+        Presence mergeStored(Presence stored) {
+            boolean supersedes = reinstatementCount == stored.reinstatementCount
+                    ? suspended && !stored.suspended && absentSinceMicros != stored.absentSinceMicros
+                    : reinstatementCount > stored.reinstatementCount;
+            return supersedes
+                    ? new Presence(
+                            stored.firstHorizon,
+                            stored.observedHorizon,
+                            officeExists,
+                            absentSinceMicros,
+                            suspended,
+                            reinstatementCount)
+                    : stored;
+        }
+
         Grant toGrant() {
             if (absentSinceMicros == 0) {
                 return new Grant(Grant.Scope.SLICE, firstHorizon);
@@ -46,10 +68,10 @@ record Credential(String uid, String officeId, long createdMicros, Secret secret
         }
     }
 
-    /** Returns {@code stored}, another version of this token, with the later of the two secrets. */
+    /** Returns {@code stored}, another version of this token, with the changes of this one that it lacks. */
     Credential mergeStored(Credential stored) {
-        return secret.supersedes(stored.secret)
-                ? new Credential(uid, stored.officeId, stored.createdMicros, secret, stored.presence)
-                : stored;
+        Secret laterSecret = secret.supersedes(stored.secret) ? secret : stored.secret;
+        return new Credential(
+                uid, stored.officeId, stored.createdMicros, laterSecret, presence.mergeStored(stored.presence));
     }
 }

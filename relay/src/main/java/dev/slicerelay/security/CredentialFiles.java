@@ -105,6 +105,8 @@ final class CredentialFiles {
         output.writeSigned(token.presence().observedHorizon());
         output.writeBoolean(token.presence().officeExists());
         output.writeSigned(token.presence().absentSinceMicros());
+        output.writeBoolean(token.presence().suspended());
+        output.writeSigned(token.presence().reinstatementCount());
     }
 
     private static Credential readToken(ByteReader input) {
@@ -119,7 +121,12 @@ final class CredentialFiles {
                         readOptional(input),
                         readOptional(input)),
                 new Credential.Presence(
-                        input.readSigned(), input.readSigned(), input.readBoolean(), input.readSigned()));
+                        input.readSigned(),
+                        input.readSigned(),
+                        input.readBoolean(),
+                        input.readSigned(),
+                        input.readBoolean(),
+                        input.readSigned()));
     }
 
     private static void writeOptional(ByteWriter output, @Nullable String text) {

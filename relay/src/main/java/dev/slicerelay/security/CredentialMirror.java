@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CredentialMirror {
     private static final Logger LOG = LoggerFactory.getLogger(CredentialMirror.class);
-    private static final String CANNOT_CONNECT_NOW_STATE = "57P03";
 
     private final CredentialFiles files;
     private Credentials stored;
@@ -139,14 +138,7 @@ final class CredentialMirror {
     }
 
     private static String readRevision(Connection connection) throws SQLException {
-        return Sql.queryFirstRow(connection, CredentialTables.getSql("read-revision.sql"), row -> {
-                    if (row.getBoolean(2)) {
-                        throw new SQLException(
-                                "the database system is a standby, which may lack a revocation",
-                                CANNOT_CONNECT_NOW_STATE);
-                    }
-                    return row.getString(1);
-                })
+        return Sql.queryFirstRow(connection, CredentialTables.getSql("read-revision.sql"), row -> row.getString(1))
                 .orElseThrow(SecurityStore::createUninitializedError);
     }
 }

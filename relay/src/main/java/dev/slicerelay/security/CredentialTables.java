@@ -100,6 +100,9 @@ final class CredentialTables {
                 tokens.stream().mapToLong(Credential::createdMicros).toArray(),
                 tokens.stream()
                         .mapToLong(token -> token.presence().absentSinceMicros())
+                        .toArray(),
+                tokens.stream()
+                        .mapToLong(token -> token.presence().reinstatementCount())
                         .toArray());
     }
 
@@ -136,7 +139,13 @@ final class CredentialTables {
                 row.getLong(3),
                 new Credential.Secret(
                         row.getLong(4), row.getString(5), row.getString(6), row.getString(7), row.getString(8)),
-                new Credential.Presence(row.getLong(9), row.getLong(10), row.getBoolean(11), row.getLong(12)));
+                new Credential.Presence(
+                        row.getLong(9),
+                        row.getLong(10),
+                        row.getBoolean(11),
+                        row.getLong(12),
+                        row.getBoolean(13),
+                        row.getLong(14)));
     }
 
     /** After a failure the caller closes {@code connection}, which rolls the transaction back. */

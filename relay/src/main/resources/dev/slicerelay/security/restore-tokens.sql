@@ -1,13 +1,15 @@
 -- The horizons that a relay remembers for a missing token are of another history, so it starts at the present one.
 INSERT INTO slicerelay.credential (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
-    next_secret_hash, office_exists, created_at, absent_since, first_horizon, observed_horizon)
+    next_secret_hash, office_exists, created_at, absent_since, reinstatement_count, first_horizon, observed_horizon)
 SELECT uid::uuid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce::uuid,
     next_secret_hash, office_exists, to_timestamp(created_micros / 1e6), to_timestamp(nullif(absent_micros, 0) / 1e6),
-    horizon, horizon
+    reinstatement_count, horizon, horizon
 FROM slicerelay.find_present_horizon() horizon,
-    unnest(?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[], ?::boolean[], ?::bigint[], ?::bigint[])
+    unnest(?::text[], ?::text[], ?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[],
+        ?::boolean[], ?::bigint[], ?::bigint[], ?::bigint[])
     AS token (uid, office_id, secret_generation, secret_hash, fingerprint, rotation_nonce,
-        next_secret_hash, office_exists, created_micros, absent_micros)
+        next_secret_hash, office_exists, created_micros, absent_micros, reinstatement_count)
 ON CONFLICT (uid) DO UPDATE
 SET secret_generation = excluded.secret_generation, secret_hash = excluded.secret_hash, fingerprint = excluded.fingerprint,
-    rotation_nonce = excluded.rotation_nonce, next_secret_hash = excluded.next_secret_hash
+    rotation_nonce = excluded.rotation_nonce, next_secret_hash = excluded.next_secret_hash,
+    office_exists = excluded.office_exists, absent_since = excluded.absent_since, reinstatement_count = excluded.reinstatement_count

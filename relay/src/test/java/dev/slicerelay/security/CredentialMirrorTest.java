@@ -119,6 +119,24 @@ class CredentialMirrorTest {
     }
 
     @Test
+    void suspensionAndReinstatementAreRestored() throws Exception {
+        createToken("1");
+        createToken("2");
+        String suspend = "UPDATE slicerelay.credential SET absent_since = now() - interval '2 days' WHERE id = ";
+        database.execute(suspend + 1);
+        createBackup();
+        assertThat(tokens.reinstateOfficeTokens("1")).isOne();
+        database.execute(suspend + 2);
+        runRelay("informed");
+        restoreBackup();
+
+        security.restoreCredentials();
+        runRelay("informed");
+
+        assertThat(tokens.listTokens()).map(TokenStore.TokenInfo::suspended).containsExactly(false, true);
+    }
+
+    @Test
     void damagedFileIsReplacedByCredentialsOfSource() throws SQLException, IOException {
         String hash = createToken("1");
         createBackup();

@@ -41,6 +41,38 @@ class CredentialRestoreTest {
     }
 
     @Test
+    void revocationIsReadFromPrimaryAndSurvivesPromotionOfStandbyThatLacksIt() {
+        fixture.allowWarning("standby|primary");
+        try (PostgresServer standby = server.startStandby()) {
+            standby.awaitReplay(server);
+            standby.stopReplication();
+            RelayProcess relay = cluster.startRelay(new Database("jdbc:postgresql://127.0.0.1:" + standby.getPort()
+                    + ",127.0.0.1:" + server.getPort() + "/source?user=postgres"));
+            OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+            fixture.awaitExactSlices();
+            runCommand("token", "revoke", "--office", "1");
+            assertThat(office.awaitExit()).isOne();
+
+            relay.kill();
+            server.crash();
+            standby.promote();
+            Database promoted = standby.getDatabase("source");
+            promoted.execute("UPDATE customer SET name = 'after the revocation'");
+            relay.start();
+            office.start();
+
+            assertThat(office.awaitExit()).isOne();
+            assertThat(office.getDatabase().queryRows("SELECT name FROM customer"))
+                    .containsOnly("Ada", "Ben", "Gus");
+            Polling.waitUntil(
+                    "the revocation at the new primary",
+                    TIMEOUT,
+                    () -> promoted.queryLong("SELECT count(*) FROM slicerelay.credential") == 2);
+            relay.kill();
+        }
+    }
+
+    @Test
     void acceptHistoryRestoresRotationsAndNewTokensButNoRevokedToken() {
         createBackup();
         RelayProcess relay = cluster.startRelay();
