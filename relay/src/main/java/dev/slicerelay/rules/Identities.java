@@ -88,18 +88,18 @@ final class Identities {
                 .filter(identity -> current != null && (isRestored || identity.relationId() != current.relationId()));
     }
 
-    /** Returns whether a table or a referencing column of a previously followed key has been replaced. */
+    /** Returns whether a table or a column of a previously followed key has been replaced. */
     boolean isReplaced(Reference key) {
-        TableIdentity previousChild = requireNonNull(previousById.get(key.childId()));
-        return findReplacedTable(key.childId()).isPresent()
-                || findReplacedTable(key.parentId()).isPresent()
-                || getIdentity(key.childId()).columns().stream()
-                        .filter(column -> key.childColumnIds().contains(column.id()))
+        return isReplaced(key.childId(), key.childColumnIds()) || isReplaced(key.parentId(), key.parentColumnIds());
+    }
+
+    private boolean isReplaced(long tableId, List<Integer> columnIds) {
+        TableIdentity earlier = requireNonNull(previousById.get(tableId));
+        return findReplacedTable(tableId).isPresent()
+                || getIdentity(tableId).columns().stream()
+                        .filter(column -> columnIds.contains(column.id()))
                         .anyMatch(column -> column.attributeNumber()
-                                != previousChild
-                                        .findColumn(column.id())
-                                        .orElseThrow()
-                                        .attributeNumber());
+                                != earlier.findColumn(column.id()).orElseThrow().attributeNumber());
     }
 
     Attribute getAttribute(SourceTable table, SourceColumn column) {

@@ -150,6 +150,7 @@ final class NameFollowingTest {
             strings = {
                 "ALTER TABLE price RENAME TO old; CREATE TABLE price (LIKE old INCLUDING ALL)",
                 "ALTER TABLE product RENAME TO old; CREATE TABLE product (LIKE old INCLUDING ALL)",
+                "ALTER TABLE product DROP id CASCADE, ADD id bigint PRIMARY KEY",
                 "ALTER TABLE price RENAME product_id TO old | ALTER TABLE price ADD product_id bigint"
             })
     void pausesUntilFollowedKeyHasCounterpart(String swap) throws SQLException {
