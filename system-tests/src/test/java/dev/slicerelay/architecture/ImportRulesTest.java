@@ -43,8 +43,8 @@ class ImportRulesTest {
                 "office.apply.dialect",
                 "office.apply.sqlite",
                 "office.apply.postgres",
-                "office.apply.migration",
                 "office.apply.rows",
+                "office.apply.migration",
                 "office.apply.jdbc");
     }
 
