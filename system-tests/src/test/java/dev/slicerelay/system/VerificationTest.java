@@ -56,10 +56,11 @@ class VerificationTest {
         Database office =
                 fixture.getCluster().startOffice("1", DatabaseKind.POSTGRESQL).getDatabase();
         fixture.awaitExactSlices();
-        // The repair of either customer changes the other.
+        // The repair of either customer changes the other. The function disables triggers, so the office cannot discard
+        // its write.
         office.execute("""
     SET slicerelay.applying = on; UPDATE customer SET name = 'edited' WHERE id = 1;
-    CREATE FUNCTION edit_other() RETURNS trigger LANGUAGE plpgsql
+    CREATE FUNCTION edit_other() RETURNS trigger LANGUAGE plpgsql SET session_replication_role = replica
         AS $$ BEGIN UPDATE public.customer SET name = 'edited' WHERE id = 3 - NEW.id; RETURN NULL; END $$;
     CREATE TRIGGER edit AFTER UPDATE ON customer FOR EACH ROW WHEN (NEW.name <> 'edited') EXECUTE FUNCTION edit_other()""");
 
