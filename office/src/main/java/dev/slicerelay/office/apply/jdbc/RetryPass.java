@@ -50,13 +50,24 @@ final class RetryPass {
     private void retryBatch(ChangeApplier applier, PendingChanges pending, RetryPlanner planner, int afterId)
             throws SQLException {
         int lastId = planner.retryBatch(applier, afterId);
-        nextStep = lastId == 0 && !planner.addNewConflictTables()
-                ? _ -> queueGroup(pending, planner.listGroups(), 0)
-                : next -> retryBatch(next, pending, planner, lastId);
+        nextStep = lastId == 0 ? _ -> planGroups(pending, planner) : next -> retryBatch(next, pending, planner, lastId);
     }
 
-    private void queueGroup(PendingChanges pending, List<int[]> groups, int index) throws SQLException {
+    private void planGroups(PendingChanges pending, RetryPlanner planner) throws SQLException {
+        if (planner.addNewConflictTables()) {
+            nextStep = applier -> retryBatch(applier, pending, planner, 0);
+        } else {
+            List<int[]> groups = planner.listGroups();
+            nextStep = groups.isEmpty() ? null : _ -> queueGroup(pending, planner, groups, 0);
+        }
+    }
+
+    /** A group that fails may reveal what else it needs, so the last one is followed by a new plan. */
+    private void queueGroup(PendingChanges pending, RetryPlanner planner, List<int[]> groups, int index)
+            throws SQLException {
         pending.queueChanges(groups.get(index));
-        nextStep = index + 1 == groups.size() ? null : _ -> queueGroup(pending, groups, index + 1);
+        nextStep = index + 1 == groups.size()
+                ? _ -> planGroups(pending, planner)
+                : _ -> queueGroup(pending, planner, groups, index + 1);
     }
 }

@@ -5,7 +5,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Finds, during one pass over many exceptions, the groups of changes that may succeed together although each has failed alone. */
@@ -13,6 +15,8 @@ public final class RetryPlanner {
     private final PendingChanges pending;
     private final List<Integer> conflictTables;
     private final UniqueValues uniqueValues = new UniqueValues();
+
+    private final Set<Integer> listedGroupHashes = new HashSet<>();
 
     public RetryPlanner(PendingChanges pending) throws SQLException {
         this.pending = pending;
@@ -37,7 +41,7 @@ public final class RetryPlanner {
                 .toList());
     }
 
-    /** Returns the ids of the changes that wait for one that the pass has applied, and then batches of whole cycles. */
+    /** Returns the ids of the changes that wait for one that the pass has applied, and then batches of whole cycles. No group is returned twice. */
     public List<int[]> listGroups() throws SQLException {
         BitSet conflictIds = pending.listIndefiniteIds(State.PARKED);
         BitSet retainedIds = pending.listIndefiniteIds(State.RETAINED);
@@ -68,6 +72,7 @@ public final class RetryPlanner {
             groupSize += cycle.length;
         }
         groups.add(group.stream().toArray());
+        groups.removeIf(ids -> ids.length == 0 || !listedGroupHashes.add(Arrays.hashCode(ids)));
         return groups;
     }
 }
