@@ -46,7 +46,7 @@ final class SwapMigrationTest {
         assertThat(cluster.runCommand("status").stdout()).contains("has no counterpart");
         fixture.applyChanges(
                 "ALTER TABLE price ADD FOREIGN KEY (product_id) REFERENCES product; DROP TABLE price_old, product_old CASCADE",
-                "ALTER TABLE account ADD wide_id int; UPDATE account SET wide_id = branch_id",
+                "ALTER TABLE account ADD wide_id bigint; UPDATE account SET wide_id = branch_id",
                 "ALTER TABLE account RENAME branch_id TO old_id; ALTER TABLE account RENAME wide_id TO branch_id");
         fixture.catchUpOfflineOffices();
         for (OfficeProcess office : fixture.getOffices()) {
