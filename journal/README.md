@@ -43,6 +43,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 ## Office
 
 - [Applying deliveries, and isolating refused rows](office-apply.md)
+- [Numeric, money and other types at offices](value-types.md)
 - [SQLite's deferred check on a self-reference](sqlite-self-references.md)
 - [Making the SQLite office fast](office-speed.md)
 - [Large deliveries at SQLite offices](large-deliveries.md)

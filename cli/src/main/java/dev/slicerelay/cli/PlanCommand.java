@@ -3,6 +3,7 @@ package dev.slicerelay.cli;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Planner;
 import dev.slicerelay.rules.RulesFile;
@@ -73,6 +74,12 @@ final class PlanCommand extends SourceCommand {
         if (!plan.removedTables().isEmpty()) {
             text.append("\nNo longer replicated: ")
                     .append(Formats.formatList(plan.removedTables()))
+                    .append('\n');
+        }
+        if (!plan.blobColumns().isEmpty()) {
+            text.append('\n')
+                    .append(Formats.escapeControls(
+                            Warning.forNumericBlobs(plan.blobColumns()).text()))
                     .append('\n');
         }
         for (RulesPlan.OfficePlan office : plan.offices()) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A replicated column.
  *
  * @param id identifies the column through renames, and when a copy replaces it or its table
- * @param scale the declared scale of a {@link ValueKind#DECIMAL} column, otherwise 0
+ * @param scale the declared scale of a {@link ValueKind#DECIMAL} column; for money, see {@link MoneyText}; otherwise 0
  * @param sqlType a built-in PostgreSQL type that holds every value exactly: the base type of a domain, and text for
  *     enums, composites and extension types
  * @param initialValue in PostgreSQL's text form, the value that existing rows get when a relay or an office adds the column
@@ -27,6 +27,10 @@ public record Column(
 
     public Column withId(int newId) {
         return new Column(newId, name, kind, scale, sqlType, notNull, initialValue);
+    }
+
+    public Column withKind(ValueKind newKind, int newScale) {
+        return new Column(id, name, newKind, newScale, sqlType, notNull, initialValue);
     }
 
     public Column withInitialValue(@Nullable String value) {

@@ -39,7 +39,7 @@ public final class PostgresText {
                     Double.doubleToLongBits(Double.parseDouble(new String(text, offset, length, ISO_8859_1)));
                 case DECIMAL -> NumberText.parseDecimal(text, offset, end, column.scale());
                 case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TemporalText.parseTemporal(column.kind(), text, offset, end);
-                case NUMERIC, PADDED_TEXT, BYTES, TEXT -> throw createKindError(column);
+                case NUMERIC, AMOUNT, PADDED_TEXT, BYTES, TEXT -> throw createKindError(column);
             };
         } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
             throw createParseError(column, new String(text, offset, length, UTF_8), e);
@@ -65,6 +65,8 @@ public final class PostgresText {
             output.addBytes(bytes, 0, bytes.length);
         } else if (column.kind() == ValueKind.PADDED_TEXT && column.sqlType().equals(UNPADDED_TYPE)) {
             output.addBytes(text, offset, getUnpaddedLength(text, offset, length));
+        } else if (MoneyText.isMoney(column)) {
+            output.addString(MoneyText.formatImage(column, new String(text, offset, length, UTF_8)));
         } else {
             output.addBytes(text, offset, length);
         }
@@ -101,7 +103,7 @@ public final class PostgresText {
             case DOUBLE -> writeAscii(formatFloat(Double.toString(Double.longBitsToDouble(value)), 15), output);
             case DECIMAL -> NumberText.writeDecimal(value, column.scale(), output);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TemporalText.writeTemporal(column.kind(), value, output);
-            case NUMERIC, PADDED_TEXT, BYTES, TEXT -> throw createKindError(column);
+            case NUMERIC, AMOUNT, PADDED_TEXT, BYTES, TEXT -> throw createKindError(column);
         }
     }
 

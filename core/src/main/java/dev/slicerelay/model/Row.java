@@ -8,6 +8,8 @@ import java.util.Arrays;
 public interface Row {
     int getColumnCount();
 
+    ValueKind getKind(int column);
+
     /** Returns whether the column's {@link ValueKind} is represented as a long. */
     boolean isLong(int column);
 
@@ -21,6 +23,14 @@ public interface Row {
     int getOffset(int column);
 
     int getLength(int column);
+
+    /** Returns {@link #getLength} without the trailing fractional zeros of a {@link ValueKind#AMOUNT}. */
+    default int getSignificantLength(int column) {
+        int offset = getOffset(column);
+        return getKind(column) == ValueKind.AMOUNT
+                ? NumberText.trimFraction(getArray(), offset, offset + getLength(column)) - offset
+                : getLength(column);
+    }
 
     default byte[] getBytes(int column) {
         return Arrays.copyOfRange(getArray(), getOffset(column), getOffset(column) + getLength(column));
@@ -64,6 +74,6 @@ public interface Row {
     default long addToHash(long hash, int column) {
         return isLong(column)
                 ? Hashing.addLong(hash, getLong(column))
-                : Hashing.addBytes(hash, getArray(), getOffset(column), getLength(column));
+                : Hashing.addBytes(hash, getArray(), getOffset(column), getSignificantLength(column));
     }
 }

@@ -4,12 +4,14 @@ import java.util.List;
 
 /** A reusable cursor over one image in the format of {@link RowWriter}. Not thread-safe. */
 public final class RowReader implements Row {
+    private final List<Column> columns;
     private final boolean[] longColumns;
     private final long[] values;
     private byte[] image = new byte[0];
     private final ByteReader input = new ByteReader(image);
 
     public RowReader(List<Column> columns) {
+        this.columns = columns;
         longColumns = new boolean[columns.size()];
         values = new long[columns.size()];
         for (int column = 0; column < longColumns.length; column++) {
@@ -54,6 +56,11 @@ public final class RowReader implements Row {
     @Override
     public int getColumnCount() {
         return values.length;
+    }
+
+    @Override
+    public ValueKind getKind(int column) {
+        return columns.get(column).kind();
     }
 
     @Override

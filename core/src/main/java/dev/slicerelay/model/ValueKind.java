@@ -20,14 +20,19 @@ public enum ValueKind {
     TIMESTAMP(true),
     /** As {@link #TIMESTAMP}, in UTC. */
     TIMESTAMPTZ(true),
-    /** Any other numeric, as text. At either end of a foreign key it has no trailing fractional zeros. */
+    /** Any other numeric in a key or at either end of a foreign key: text without trailing fractional zeros. */
     NUMERIC(false),
     /** character(n) in UTF-8, with its padding, which comparisons ignore. */
     PADDED_TEXT(false),
     /** The raw bytes of a bytea. */
     BYTES(false),
     /** PostgreSQL's text form of any other type, in UTF-8. */
-    TEXT(false);
+    TEXT(false),
+    /**
+     * Any other numeric, and money, outside keys and foreign keys: the text of a numeric. Trailing fractional zeros are kept,
+     * but do not count in hashes, because SQLite stores a number.
+     */
+    AMOUNT(false);
 
     private final boolean isLong;
 

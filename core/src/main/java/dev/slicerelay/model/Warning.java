@@ -1,5 +1,7 @@
 package dev.slicerelay.model;
 
+import java.util.List;
+
 /**
  * A condition that needs an operator but does not stop deliveries.
  *
@@ -21,6 +23,15 @@ public record Warning(Kind kind, String text) {
         FOREIGN_KEY_UNMET,
         OFFICE_NEEDS_UPGRADE,
         CHECKPOINT_FAILED
+    }
+
+    /** {@code columns} have the form {@code table.column}. */
+    public static Warning forNumericBlobs(List<String> columns) {
+        return new Warning(
+                Kind.NUMERIC_BLOB,
+                "These columns hold values that no SQLite number keeps exactly: " + String.join(", ", columns)
+                        + ". SQLite offices store them as BLOBs, which sort after all numbers. Compare CAST(column AS NUMERIC),"
+                        + " or round the values to 15 significant digits at the source.");
     }
 
     /** Returns this warning as reported by {@code node}, such as "Office 7". */

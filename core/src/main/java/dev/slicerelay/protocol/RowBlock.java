@@ -4,12 +4,14 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.ValueKind;
 import java.util.List;
 
 /** The decoded rows of one chunk, and a cursor over them. Not thread-safe. */
 public final class RowBlock implements Row {
     private final int rowCount;
     private final byte[] data;
+    private final List<Column> columns;
     private final boolean[] longColumns;
     /** For each column, the offset of its NULL bitmap in {@code data}, or -1. */
     private final int[] nullOffsets;
@@ -21,6 +23,7 @@ public final class RowBlock implements Row {
     RowBlock(List<Column> columns, int rowCount, byte[] data, int start) {
         this.rowCount = rowCount;
         this.data = data;
+        this.columns = columns;
         longColumns = new boolean[columns.size()];
         nullOffsets = new int[columns.size()];
         values = new long[columns.size()][];
@@ -53,6 +56,11 @@ public final class RowBlock implements Row {
     @Override
     public int getColumnCount() {
         return values.length;
+    }
+
+    @Override
+    public ValueKind getKind(int column) {
+        return columns.get(column).kind();
     }
 
     @Override

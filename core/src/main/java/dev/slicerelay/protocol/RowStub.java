@@ -8,6 +8,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UnreadableRows;
+import dev.slicerelay.model.ValueKind;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public record RowStub(long byteCount, long rowHash) {
         @Override
         public int getColumnCount() {
             return values.getColumnCount();
+        }
+
+        @Override
+        public ValueKind getKind(int column) {
+            return values.getKind(column);
         }
 
         @Override

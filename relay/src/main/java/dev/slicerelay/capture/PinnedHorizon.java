@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
@@ -133,8 +135,9 @@ public final class PinnedHorizon {
     }
 
     /** Streams the images of the rows of {@code fromClause}, which has the form that {@link RowStream} needs. */
-    public void streamRows(int table, String fromClause, Consumer<byte[]> images) throws SQLException {
-        RowStream.streamRows(connection, definition.schema(), table, fromClause, images);
+    public void streamRows(int table, Function<Column, String> valueOf, String fromClause, Consumer<byte[]> images)
+            throws SQLException {
+        RowStream.streamRows(connection, definition.schema(), table, valueOf, fromClause, images);
     }
 
     Horizon getHorizon() {

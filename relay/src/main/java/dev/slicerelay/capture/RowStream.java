@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -29,11 +30,29 @@ final class RowStream {
     static void streamRows(
             Connection connection, Schema schema, int tableIndex, String fromClause, Consumer<byte[]> images)
             throws SQLException {
+        streamRows(
+                connection,
+                schema,
+                tableIndex,
+                column -> "member." + Statements.quoteIdentifier(column.name()),
+                fromClause,
+                images);
+    }
+
+    /** Reads each column through the expression that {@code valueOf} returns. */
+    static void streamRows(
+            Connection connection,
+            Schema schema,
+            int tableIndex,
+            Function<Column, String> valueOf,
+            String fromClause,
+            Consumer<byte[]> images)
+            throws SQLException {
         Table table = schema.getTable(tableIndex);
         Map<Column, String> failureTests = readFailureTests(connection, table, fromClause);
         String query = table.columns().stream()
                 .map(column -> {
-                    String value = "member." + Statements.quoteIdentifier(column.name());
+                    String value = valueOf.apply(column);
                     String test = failureTests.get(column);
                     return test == null ? value : "CASE WHEN NOT " + test + " THEN " + value + " END";
                 })

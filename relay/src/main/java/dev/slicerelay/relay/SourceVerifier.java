@@ -54,7 +54,11 @@ final class SourceVerifier {
         RowReader reader =
                 new RowReader(pinned.getDefinition().schema().getTable(table).columns());
         try {
-            pinned.streamRows(table, query.getFromClause(table), image -> consumer.accept(reader.wrap(image)));
+            pinned.streamRows(
+                    table,
+                    query::formatValue,
+                    query.getFromClause(table),
+                    image -> consumer.accept(reader.wrap(image)));
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the slice at the source: " + e.getMessage(), e);
         }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What one compilation resolved and chose, and the next one continues from. Stored in the source as JSON. Table and
  * column ids are those of {@link Identities}.
  *
+ * @param moneyFractionDigits of the source's currency at the last init
  * @param identities of the approved tables and of those that the rules file names
  * @param approvedTableIds the tables that the last init reached; offices receive no other
  * @param keys the key columns of each captured table
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record Bindings(
         int version,
         long catalogId,
+        int moneyFractionDigits,
         List<TableIdentity> identities,
         Set<Long> approvedTableIds,
         Map<Long, List<Integer>> keys,
@@ -38,10 +40,11 @@ record Bindings(
     private static final int VERSION = 2;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    static Bindings createEmpty(long catalogId) {
+    static Bindings createEmpty(long catalogId, int moneyFractionDigits) {
         return new Bindings(
                 VERSION,
                 catalogId,
+                moneyFractionDigits,
                 new ArrayList<>(),
                 new TreeSet<>(),
                 new TreeMap<>(),
@@ -52,7 +55,7 @@ record Bindings(
 
     static Bindings parseJson(@Nullable String json) {
         if (json == null) {
-            return createEmpty(0);
+            return createEmpty(0, 0);
         }
         try {
             JsonNode tree = MAPPER.readTree(json);
@@ -71,7 +74,7 @@ record Bindings(
 
     /** Keeps the exclusions, against which init checks its file. Ids in version 1 are those of the catalog. */
     private static Bindings migrateVersion1(JsonNode tree) {
-        Bindings bindings = createEmpty(tree.path("catalogId").asLong());
+        Bindings bindings = createEmpty(tree.path("catalogId").asLong(), 0);
         tree.path("tables").forEachEntry((key, table) -> {
             long relationId = table.path("id").asLong();
             BoundTable bound = bindings.tables.computeIfAbsent(

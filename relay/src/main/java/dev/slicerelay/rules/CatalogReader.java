@@ -152,7 +152,7 @@ final class CatalogReader {
         SourceType type = new SourceType(
                 row.getString("type_name"),
                 row.getBoolean("composite"),
-                row.getBoolean("has_object_names"),
+                readStrings(row, "parts").stream().map(SourceType.Part::valueOf).collect(Collectors.toSet()),
                 readStrings(row, "enum_labels"));
         // A numeric's modifier is 4 plus the precision in the high 16 bits and a signed scale in the low 11 bits.
         int modifier = row.getInt("modifier") - 4;
@@ -171,8 +171,7 @@ final class CatalogReader {
         Collation collation = collations
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
-        return new SourceColumn(
-                column.withInitialValue(InitialValues.readInitialValue(row, column.kind())), type, collation);
+        return new SourceColumn(column.withInitialValue(InitialValues.readInitialValue(row)), type, collation);
     }
 
     /** Returns the distinct foreign keys of each table. */

@@ -85,6 +85,7 @@ public final class Planner {
                         .mapToObj(index -> planTable(catalog, index))
                         .toList(),
                 removedTables.stream().map(Table::getDisplayName).toList(),
+                LongAmounts.findColumns(source, proposedTables),
                 officePlans);
     }
 

@@ -61,7 +61,9 @@ public final class RulesCompiler {
                     "an earlier release installed the rules; run: slicerelay init --source URL --rules FILE");
         }
         identities = new Identities(CatalogReader.readCatalog(connection), previous);
-        current = Bindings.createEmpty(identities.getCatalog().id());
+        current = Bindings.createEmpty(
+                identities.getCatalog().id(),
+                followsBindings ? previous.moneyFractionDigits() : SourceCurrency.readFractionDigits(connection));
         resolver = new NameResolver(identities.getCatalog(), previous, current, followsBindings);
         offices = resolver.resolveTable(file.getOfficesTable());
         for (RuleEntry entry : file.getEntries()) {
@@ -81,8 +83,8 @@ public final class RulesCompiler {
             followedKeys.requireCounterparts(previous.references());
         }
         Catalog catalog = followedKeys.filterCatalog();
-        TableValidator validator = new TableValidator(catalog, excluded, ruleLines);
-        builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator);
+        TableValidator validator = new TableValidator(catalog, excluded, ruleLines, current.moneyFractionDigits());
+        builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator, current.moneyFractionDigits());
         exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0);
         officeId = validator.getOfficeIdColumn(offices, file.getOfficesTable().line());
     }

@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param tables the replicated tables, parents first
  * @param removedTables the tables that only the installed rules reach
+ * @param blobColumns the numeric and money columns with a value that SQLite offices store as a BLOB
  */
 public record RulesPlan(
         String officesTable,
         long officeCount,
         List<TablePlan> tables,
         List<String> removedTables,
+        List<String> blobColumns,
         List<OfficePlan> offices) {
     /**
      * A replicated table.

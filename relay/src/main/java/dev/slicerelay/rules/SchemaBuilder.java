@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -19,8 +20,15 @@ final class SchemaBuilder {
     private final ExcludedColumns excluded;
     private final List<Long> tableIds;
     private final List<Reference> references;
+    private final int moneyFractionDigits;
 
-    SchemaBuilder(Catalog catalog, ExcludedColumns excluded, Set<Long> ruleTableIds, TableValidator validator) {
+    SchemaBuilder(
+            Catalog catalog,
+            ExcludedColumns excluded,
+            Set<Long> ruleTableIds,
+            TableValidator validator,
+            int moneyFractionDigits) {
+        this.moneyFractionDigits = moneyFractionDigits;
         this.catalog = catalog;
         this.excluded = excluded;
         // Sorting by id makes the order of the tables independent of their names and of the order of the rules.
@@ -82,7 +90,12 @@ final class SchemaBuilder {
         // An initial value in a key could be a duplicate, and in a foreign key an orphan.
         boolean isKeyColumn = excluded.chooseKey(table).contains(source.id())
                 || followedKeys.stream().anyMatch(key -> key.childColumnIds().contains(source.id()));
-        Column column = isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated();
+        boolean isReferenced = references.stream()
+                .anyMatch(key ->
+                        key.parentId() == table.id() && key.parentColumnIds().contains(source.id()));
+        Column column = InitialValues.removeInexactValue(chooseNumberKind(
+                isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated(),
+                isKeyColumn || isReferenced));
         boolean referencesText = column.kind() == ValueKind.PADDED_TEXT
                 && followedKeys.stream()
                         .filter(key -> key.childColumnIds().contains(column.id()))
@@ -94,6 +107,15 @@ final class SchemaBuilder {
         return referencesText
                 ? new Column(column.id(), column.name(), column.kind(), 0, PostgresText.UNPADDED_TYPE, column.notNull())
                 : column;
+    }
+
+    /** In a key or foreign key, numeric and money stay text, which is compared by its bytes. */
+    private Column chooseNumberKind(Column column, boolean isCompared) {
+        boolean isAmount = !isCompared
+                && (column.kind() == ValueKind.NUMERIC || column.sqlType().equals("money"));
+        return column.withKind(
+                isAmount ? ValueKind.AMOUNT : column.kind(),
+                MoneyText.isMoney(column) ? moneyFractionDigits - MoneyText.C_LOCALE_FRACTION_DIGITS : column.scale());
     }
 
     private Table buildTable(SourceTable table) {

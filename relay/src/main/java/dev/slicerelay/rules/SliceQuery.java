@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import static dev.slicerelay.io.Statements.quoteIdentifier;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -32,6 +33,7 @@ public final class SliceQuery implements AutoCloseable {
     private final Definition definition;
     private final Schema schema;
     private final Catalog catalog;
+    private final int moneyFractionDigits;
     private final Savepoint savepoint;
     private final String prefix = "pg_temp.slicerelay_slice_" + INSTANCE_COUNT.incrementAndGet() + "_";
     private final long[] rowCounts;
@@ -42,6 +44,7 @@ public final class SliceQuery implements AutoCloseable {
         this.definition = definition;
         schema = definition.schema();
         catalog = CatalogReader.readCatalog(connection);
+        moneyFractionDigits = SourceCurrency.readFractionDigits(connection);
         savepoint = connection.setSavepoint();
         rowCounts = new long[schema.tables().size()];
         analyzedRowCounts = new long[rowCounts.length];
@@ -63,6 +66,11 @@ public final class SliceQuery implements AutoCloseable {
     /** Returns FROM and WHERE clauses for the slice's rows in {@code table}, as {@code member}, valid until {@link #close}. */
     public String getFromClause(int table) {
         return formatMembers(table) + " WHERE true";
+    }
+
+    /** Returns the expression for {@code column} of {@code member}. */
+    public String formatValue(Column column) {
+        return SourceCurrency.formatValue("member", column, moneyFractionDigits);
     }
 
     public long getRowCount(int table) {

@@ -8,10 +8,10 @@ import java.util.Set;
  * A source type, after domains are resolved.
  *
  * @param name the SQL name, without a type modifier
- * @param hasObjectNames whether the text of a value, or of a part of it, is the current name of a catalog object
+ * @param parts what a value is or contains, through domains, arrays, composites and ranges
  * @param enumLabels the labels of an enum in their sort order; empty for other types
  */
-record SourceType(String name, boolean composite, boolean hasObjectNames, List<String> enumLabels) {
+record SourceType(String name, boolean composite, Set<Part> parts, List<String> enumLabels) {
     private static final Set<String> STRING_TYPES = Set.of("text", "character varying", "bpchar", "name");
     private static final Set<String> CANONICAL_TEXT_TYPES = Set.of(
             "uuid",
@@ -38,8 +38,17 @@ record SourceType(String name, boolean composite, boolean hasObjectNames, List<S
             "character varying[]",
             "uuid[]");
 
+    /** The values whose text does not identify them by itself. */
+    enum Part {
+        /** The current name of a catalog object. */
+        OBJECT_NAME,
+        /** The id of a large object. */
+        LARGE_OBJECT,
+        MONEY
+    }
+
     static SourceType forName(String name) {
-        return new SourceType(name, false, false, List.of());
+        return new SourceType(name, false, Set.of(), List.of());
     }
 
     /** Returns the kind of this type's values when no precision is declared. */

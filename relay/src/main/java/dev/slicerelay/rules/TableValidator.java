@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.HashMap;
 import java.util.List;
@@ -15,11 +16,13 @@ import java.util.stream.IntStream;
 final class TableValidator {
     private final Catalog catalog;
     private final ExcludedColumns excluded;
+    private final int moneyFractionDigits;
     private final Map<Long, Origin> origins = new HashMap<>();
     private final Map<String, String> officeTableNames = new HashMap<>();
 
     /** {@code ruleLines} has the line of a rule for the id of each table that has one. */
-    TableValidator(Catalog catalog, ExcludedColumns excluded, Map<Long, Integer> ruleLines) {
+    TableValidator(Catalog catalog, ExcludedColumns excluded, Map<Long, Integer> ruleLines, int moneyFractionDigits) {
+        this.moneyFractionDigits = moneyFractionDigits;
         this.catalog = catalog;
         this.excluded = excluded;
         ruleLines.forEach((id, line) -> origins.put(id, new Origin(line, "")));
@@ -31,7 +34,7 @@ final class TableValidator {
         Origin origin = requireNonNull(origins.get(tableId));
         requireCapturable(table, origin);
         requireDistinctOfficeNames(table, origin);
-        requireStableValues(table, origin);
+        requireReplicableTypes(table, origin);
         excluded.requireInheritedExcluded(catalog, table);
         for (Reference key : table.references()) {
             String description = "foreign key " + key.name();
@@ -116,17 +119,32 @@ final class TableValidator {
         }
     }
 
-    private void requireStableValues(SourceTable table, Origin origin) {
+    private void requireReplicableTypes(SourceTable table, Origin origin) {
         excluded.getIncludedColumns(table)
-                .filter(column -> column.type().hasObjectNames())
-                .findFirst()
-                .ifPresent(column -> {
+                .forEach(column -> findTypeRefusal(column).ifPresent(refusal -> {
                     throw origin.createError(
-                            table,
-                            "has the column " + column.name() + " of type "
-                                    + column.type().name()
-                                    + ", whose value changes without a write when an object that it names is renamed; change it to text, or list it under exclude_columns");
-                });
+                            table, "has the column " + column.name() + refusal + ", or list it under exclude_columns");
+                }));
+    }
+
+    private Optional<String> findTypeRefusal(SourceColumn column) {
+        SourceType type = column.type();
+        if (type.parts().contains(SourceType.Part.OBJECT_NAME)) {
+            return Optional.of(
+                    " of type " + type.name()
+                            + ", whose value changes without a write when an object that it names is renamed; change it to text");
+        }
+        if (type.parts().contains(SourceType.Part.LARGE_OBJECT)) {
+            return Optional.of(" with values of type lo, which are only the ids of large objects; change it to bytea");
+        }
+        if (type.parts().contains(SourceType.Part.MONEY)
+                && !MoneyText.isMoney(column.replicated())
+                && moneyFractionDigits != MoneyText.C_LOCALE_FRACTION_DIGITS) {
+            return Optional.of(
+                    " of type " + type.name() + ", whose money would arrive with 2 fractional digits instead of "
+                            + moneyFractionDigits + "; use numeric in that type");
+        }
+        return Optional.empty();
     }
 
     private void requireDistinctOfficeNames(SourceTable table, Origin origin) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.ValueKind;
@@ -88,6 +89,10 @@ record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparat
         SourceType type = left.type();
         if (type.getKind().isLong()) {
             return createNaturalOrder(ValueOrder::decodeLong);
+        }
+        if (type.name().equals("money")) {
+            return createNaturalOrder((operand, row) ->
+                    new BigDecimal(MoneyText.formatNumeric(operand.column(), operand.formatValue(row))));
         }
         if (type.getKind() == ValueKind.BYTES
                 || type.name().equals("uuid")

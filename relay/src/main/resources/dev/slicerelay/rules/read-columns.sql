@@ -15,11 +15,12 @@ WITH RECURSIVE resolved(table_id, number, type_id, modifier) AS (
     UNION ALL SELECT c.reltype, a.atttypid FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
         WHERE c.reltype <> 0 AND a.attnum > 0
     UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
-), object_name_type(id) AS (
-    -- The types whose text is the current name of a catalog object, and those that contain one.
-    SELECT oid FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem$)'
-    UNION
-    SELECT type_id FROM part JOIN object_name_type ON id = part_id
+), special_type(id, part_name) AS (
+    -- The types of each SourceType.Part, and those that contain one.
+    SELECT oid, 'OBJECT_NAME' FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace AND typname ~ '^(reg|aclitem$)'
+    UNION SELECT oid, 'LARGE_OBJECT' FROM pg_type WHERE typname = 'lo' AND typbasetype = 'oid'::regtype
+    UNION SELECT 'money'::regtype::oid, 'MONEY'
+    UNION SELECT type_id, part_name FROM part JOIN special_type ON id = part_id
 )
 SELECT r.table_id, r.number, a.attname, r.modifier,
        format_type(t.oid, -1) AS type_name,
@@ -31,7 +32,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
            ELSE 'text'
        END AS portable_type,
        t.typtype = 'c' AS composite,
-       t.oid IN (TABLE object_name_type) AS has_object_names,
+       ARRAY(SELECT part_name FROM special_type WHERE id = a.atttypid) AS parts,
        CASE WHEN t.typtype = 'e'
            THEN ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
            ELSE ARRAY[]::text[]

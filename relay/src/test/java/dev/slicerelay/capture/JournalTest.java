@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.source.Source;
@@ -206,6 +207,7 @@ class JournalTest {
                 List<Long> versions = new ArrayList<>();
                 pinned.streamRows(
                         0,
+                        Column::name,
                         "public.item member WHERE true",
                         image -> versions.add(reader.wrap(image).getLong(1)));
                 assertThat(versions).containsExactly(1L);

@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.CopyText;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Values that pass from PostgreSQL through images and back must keep their text. */
@@ -28,6 +30,23 @@ final class TypeRoundTripTest {
     void preservesBoundaryValues(TypeSample sample) throws Exception {
         fixture.resetSchema(TypeSample.TYPE_DEFINITIONS + sample.formatTable("sample"));
         assertRoundTrip(sample.values().size() + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lo", "lo[]", "scan", "attachment"})
+    void refusesLargeObjectsUnlessExcluded(String type) throws SQLException {
+        fixture.resetSchema(
+                "CREATE EXTENSION lo; CREATE DOMAIN scan AS lo; CREATE TYPE attachment AS (name text, data lo);"
+                        + " CREATE TABLE sample (id oid PRIMARY KEY, image " + type + ")");
+        String rule = "- {table: sample, all_offices: true}";
+        assertThatThrownBy(() -> fixture.compileRules(rule))
+                .hasMessageContainingAll("table sample", "column image", "type lo");
+        assertThat(fixture.compileRules(rule + "\ntables: {sample: {exclude_columns: [image]}}")
+                        .definition()
+                        .schema()
+                        .getTable(0)
+                        .columns())
+                .hasSize(1);
     }
 
     @Test

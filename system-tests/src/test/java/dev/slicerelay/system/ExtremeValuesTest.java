@@ -7,6 +7,7 @@ import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,8 @@ class ExtremeValuesTest {
                                     "SELECT id, wide, narrow, ratio, day, moment, length(data), items, length(body) FROM sample WHERE id > 0"))
                     .containsExactly(
                             "9223372036854775807|123456789012345678.901|NaN|NaN|12000-01-01|infinity|0|{1,NULL}|10485760");
-            assertThat(office.queryRows("SELECT wide FROM sample WHERE id = 0")).containsExactly("0.100");
+            assertThat(office.queryRows("SELECT wide FROM sample WHERE id = 0"))
+                    .containsExactly(office.isSqlite() ? "0.1" : "0.100");
         }
     }
 
@@ -75,6 +77,30 @@ class ExtremeValuesTest {
                 .isEqualTo(offices.getLast().queryRows(query));
         assertThat(offices.getFirst().queryRows("SELECT day FROM event ORDER BY occurred_at"))
                 .containsExactly("2024-02-03", "2024-02-04");
+    }
+
+    @Test
+    void planAndStatusNameTheColumnsThatHoldABlob() {
+        fixture.commitSql("""
+        CREATE TABLE branch (id integer PRIMARY KEY, exact numeric, third numeric, huge numeric, cash money, code numeric UNIQUE, next numeric REFERENCES branch (code));
+        INSERT INTO branch VALUES (1, 9223372036854775807.00, 1 / 3.0, 1e308, 12345678901234567.89, 1 / 3.0, 1 / 3.0);
+        INSERT INTO branch (id, exact) VALUES (2, 0.000123456789012345000), (3, 'NaN'), (4, '-Infinity'), (5, 1e300), (6, 0)""");
+        fixture.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}");
+        LocalCluster cluster = fixture.getCluster();
+        String expected = ": branch.third, branch.huge, branch.cash. ";
+        assertThat(cluster.runHelperCommand(
+                                "plan",
+                                "--rules",
+                                cluster.getDirectory().resolve("rules.yaml").toString())
+                        .requireSuccess())
+                .contains(expected);
+        cluster.startRelay();
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        Awaitility.await()
+                .atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(fixture.readJson("status").toString()).contains(expected));
     }
 
     @Test

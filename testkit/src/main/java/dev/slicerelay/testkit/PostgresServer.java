@@ -189,6 +189,9 @@ public final class PostgresServer implements AutoCloseable {
         if (IS_ROOT) {
             command.addAll(List.of("setpriv", "--reuid=" + NOBODY_ID, "--regid=" + NOBODY_ID, "--clear-groups"));
         }
+        if (Files.exists(getLocaleDirectory())) {
+            command.addAll(List.of("env", "LOCPATH=" + getLocaleDirectory()));
+        }
         command.addAll(List.of(
                 binDirectory.resolve(program).toString(),
                 "-D",
@@ -243,6 +246,22 @@ public final class PostgresServer implements AutoCloseable {
                 .execute("CREATE TABLESPACE " + Queries.quoteIdentifier(name) + " LOCATION "
                         + Queries.quoteLiteral(location.toAbsolutePath().toString()));
         return name;
+    }
+
+    /** Compiles the locale {@code name}.UTF-8 with {@code localedef}, and restarts the server. Returns false if that is unavailable. */
+    public boolean addLocale(String name) {
+        Path locale = FileTrees.createDirectory(getLocaleDirectory()).resolve(name + ".UTF-8");
+        if (CommandResult.run(List.of("env", "localedef", "-i", name, "-f", "UTF-8", locale.toString()))
+                        .exitStatus()
+                != 0) {
+            return false;
+        }
+        restart();
+        return true;
+    }
+
+    private Path getLocaleDirectory() {
+        return directory.resolve("locales");
     }
 
     /** Ends every server process with no checkpoint, so that {@link #restart} runs crash recovery. */

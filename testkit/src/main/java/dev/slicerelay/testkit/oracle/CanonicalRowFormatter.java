@@ -2,12 +2,14 @@ package dev.slicerelay.testkit.oracle;
 
 import dev.slicerelay.testkit.Queries;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -30,10 +32,14 @@ public final class CanonicalRowFormatter {
     private static final Pattern PADDED_DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
     private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:]+)\\.?(\\d*)(\\+00)?");
 
+    private static final String KEY_COLUMNS_QUERY =
+            Queries.loadResource(CanonicalRowFormatter.class, "read-key-columns.sql");
+
     private final String tableName;
     private final int firstColumnIndex;
     private final Map<Integer, Boolean> ignoresPaddingByColumn = new HashMap<>();
     private final SortedMap<String, Integer> columnIndexes = new TreeMap<>();
+    private @Nullable Set<String> keyColumns;
 
     /** Creates a formatter of the result columns from {@code firstColumnIndex} (1-based) on. */
     public CanonicalRowFormatter(String tableName, int firstColumnIndex) {
@@ -91,7 +97,7 @@ public final class CanonicalRowFormatter {
         return text.endsWith(" ") ? text.replaceFirst(" +\\z", "") : text;
     }
 
-    private static @Nullable Object convertValue(PgResultSet result, int index) throws SQLException {
+    private @Nullable Object convertValue(PgResultSet result, int index) throws SQLException {
         String text = result.getString(index);
         if (text == null || text.equals("NaN")) {
             return text;
@@ -102,8 +108,11 @@ public final class CanonicalRowFormatter {
             case Oid.FLOAT4, Oid.FLOAT8 -> Double.valueOf(text);
             case Oid.NUMERIC -> {
                 int precision = result.getMetaData().getPrecision(index);
-                yield precision > 0 && precision <= MAX_DOUBLE_PRECISION ? new BigDecimal(text) : text;
+                yield precision > 0 && precision <= MAX_DOUBLE_PRECISION
+                        ? new BigDecimal(text)
+                        : convertAmount(result, index, text);
             }
+            case Oid.MONEY -> convertAmount(result, index, text);
             case Oid.BPCHAR -> removePadding(text);
             case Oid.BYTEA -> result.getBytes(index);
             case Oid.TIMESTAMP, Oid.TIMESTAMPTZ -> {
@@ -115,6 +124,24 @@ public final class CanonicalRowFormatter {
             }
             default -> text;
         };
+    }
+
+    /** Converts money under the C locale, or a numeric whose declared precision exceeds that of a double. */
+    private Object convertAmount(ResultSet result, int index, String text) throws SQLException {
+        if (keyColumns == null) {
+            keyColumns = Set.copyOf(Queries.queryStrings(result.getStatement().getConnection(), KEY_COLUMNS_QUERY));
+        }
+        if (keyColumns.contains(tableName + "." + result.getMetaData().getColumnLabel(index))) {
+            return text;
+        }
+        if (text.endsWith("Infinity")) {
+            return Double.valueOf(text);
+        }
+        BigDecimal amount = new BigDecimal(text.replaceAll("[$,]", "")).stripTrailingZeros();
+        boolean isLong = amount.scale() <= 0 && amount.toBigInteger().bitLength() < Long.SIZE;
+        double magnitude = amount.abs().doubleValue();
+        boolean isDouble = amount.precision() <= MAX_DOUBLE_PRECISION && magnitude >= 1e-307 && magnitude < 1e308;
+        return isLong || isDouble ? amount : amount.toPlainString().getBytes(StandardCharsets.US_ASCII);
     }
 
     private static String formatValue(@Nullable Object value) {

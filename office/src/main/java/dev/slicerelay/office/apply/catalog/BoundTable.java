@@ -4,8 +4,10 @@ import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
@@ -60,6 +62,7 @@ public final class BoundTable {
     private final List<Integer> writableColumns;
     private final List<LocalColumn> addedColumns;
     private final boolean exactTypes;
+    private final boolean hasAmounts;
     private final Lookup rowLookup;
     private final Lookup sizeLookup;
     private final RowMapper<byte[]> rowDecoder;
@@ -81,7 +84,7 @@ public final class BoundTable {
         columnMatches = indexes.stream()
                 .map(column -> new Lookup.Match(
                         SqlText.quoteName(columns.get(column).name()),
-                        localColumns.get(column).castType(),
+                        localColumns.get(column),
                         column,
                         columns.get(column),
                         false))
@@ -91,14 +94,19 @@ public final class BoundTable {
                 .toList();
         addedColumns =
                 local.listLocalColumns(table).stream().map(local::getColumn).toList();
+        // An identity column is updated through its sequence, which another session may advance.
         exactTypes = writableColumns.size() == columns.size()
+                && indexes.stream()
+                        .allMatch(column -> table.keyColumns().contains(column)
+                                || localColumns.get(column).identitySequence() == null)
                 && indexes.stream()
                         .allMatch(column -> codec.isExactType(
                                 columns.get(column), localColumns.get(column).type()));
+        hasAmounts = columns.stream().anyMatch(column -> column.kind() == ValueKind.AMOUNT);
         List<Lookup.Match> keyMatches = new ArrayList<>();
         for (Lookup.Match match : matchColumns(table.keyColumns())) {
             keyMatches.add(new Lookup.Match(
-                    match.expression(), match.castType(), keyMatches.size(), match.valueColumn(), false));
+                    match.expression(), match.localColumn(), keyMatches.size(), match.valueColumn(), false));
         }
         rowLookup = new Lookup(
                 SqlText.joinEach(
@@ -249,6 +257,25 @@ public final class BoundTable {
 
     public Row parseImage(byte[] image) {
         return new RowReader(table.columns()).wrap(image);
+    }
+
+    /** Returns {@code storedImage} with the text of {@code image} for each amount that differs only in trailing fractional zeros. */
+    public byte[] alignAmounts(byte[] storedImage, byte @Nullable [] image) {
+        if (image == null || !hasAmounts) {
+            return storedImage;
+        }
+        Row stored = parseImage(storedImage);
+        Row delivered = parseImage(image);
+        RowWriter aligned = new RowWriter(stored.getColumnCount());
+        for (int column = 0; column < stored.getColumnCount(); column++) {
+            boolean isSameAmount = stored.getKind(column) == ValueKind.AMOUNT
+                    && !stored.isNull(column)
+                    && !delivered.isNull(column)
+                    && ValueCodec.trimFraction(stored.getString(column))
+                            .equals(ValueCodec.trimFraction(delivered.getString(column)));
+            aligned.addValue(isSameAmount ? delivered : stored, column);
+        }
+        return aligned.finishRow();
     }
 
     public BitSet findChangedColumns(byte[] oldImage, byte[] newImage) {

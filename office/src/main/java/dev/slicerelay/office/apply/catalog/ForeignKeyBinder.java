@@ -96,7 +96,10 @@ final class ForeignKeyBinder {
                 new ChildLink(
                         reference,
                         ignorePadding(createLookup(
-                                SqlText.joinEach(childKey, ", ", child::getSqlColumn),
+                                SqlText.joinEach(
+                                        child.matchColumns(childKey),
+                                        ", ",
+                                        match -> codec.formatOutput(match.valueColumn(), match.expression())),
                                 child,
                                 childColumns,
                                 parent,
@@ -187,7 +190,7 @@ final class ForeignKeyBinder {
             Column value = input.getTable().columns().get(valueIndex);
             matches.add(new Lookup.Match(
                     own.expression(),
-                    own.castType(),
+                    own.localColumn(),
                     valueIndex,
                     value,
                     value.kind() != own.valueColumn().kind()));
@@ -201,7 +204,7 @@ final class ForeignKeyBinder {
                 .map(match -> match.normalized() && match.valueColumn().kind() == ValueKind.PADDED_TEXT
                         ? new Lookup.Match(
                                 "rtrim(" + match.expression() + ")",
-                                match.castType(),
+                                match.localColumn(),
                                 match.valueIndex(),
                                 match.valueColumn(),
                                 true)
@@ -219,7 +222,7 @@ final class ForeignKeyBinder {
         return IntStream.range(0, names.size())
                 .mapToObj(index -> new Lookup.Match(
                         qualifier + SqlText.quoteName(names.get(index)),
-                        searched.getColumn(names.get(index)).castType(),
+                        searched.getColumn(names.get(index)),
                         inputColumns.get(index),
                         input.getTable().columns().get(inputColumns.get(index)),
                         false))

@@ -37,6 +37,7 @@ public final class LocalCatalog {
             List<String> childColumns,
             TableName parent,
             List<String> parentColumns,
+            List<String> equalityOperators,
             boolean defersDelete,
             boolean defersUpdate,
             boolean deferrable,
@@ -46,8 +47,8 @@ public final class LocalCatalog {
             return SqlText.joinRange(
                     childColumns.size(),
                     " AND ",
-                    index -> "p." + SqlText.quoteName(parentColumns.get(index)) + " = " + childAlias + "."
-                            + SqlText.quoteName(childColumns.get(index)));
+                    index -> "p." + SqlText.quoteName(parentColumns.get(index)) + " " + equalityOperators.get(index)
+                            + " " + childAlias + "." + SqlText.quoteName(childColumns.get(index)));
         }
     }
 
@@ -120,7 +121,9 @@ public final class LocalCatalog {
                             result.getString(5),
                             result.getBoolean(6),
                             result.getBoolean(7),
-                            result.getString(8)));
+                            result.getString(8),
+                            result.getString(9),
+                            result.getString(10)));
         }
     }
 
@@ -152,6 +155,7 @@ public final class LocalCatalog {
                     new ArrayList<>(),
                     readName(result, 4),
                     new ArrayList<>(),
+                    new ArrayList<>(),
                     result.getBoolean(8),
                     result.getBoolean(9),
                     result.getBoolean(10),
@@ -160,6 +164,7 @@ public final class LocalCatalog {
         }
         key.childColumns().add(result.getString(6));
         key.parentColumns().add(result.getString(7));
+        key.equalityOperators().add(result.getString(12));
     }
 
     private static TableName readName(ResultSet result, int column) throws SQLException {

@@ -36,6 +36,8 @@ public record LocalTable(
      *
      * @param castType {@code type} without the length or precision, to which a cast would silently truncate
      * @param constantDefault the SQL expression of the value that an insert gives it, or null if that value may vary
+     * @param equalityOperator qualified if the type is not built in, because its schema may be outside the search path
+     * @param identitySequence the sequence of a column that is GENERATED ALWAYS AS IDENTITY
      */
     public record LocalColumn(
             String name,
@@ -43,7 +45,9 @@ public record LocalTable(
             String castType,
             boolean notNull,
             boolean generated,
-            @Nullable String constantDefault) {}
+            @Nullable String constantDefault,
+            String equalityOperator,
+            @Nullable String identitySequence) {}
 
     /** An expression appears in {@code columns} as an empty name. */
     public record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {

@@ -12,9 +12,18 @@ import java.util.List;
  */
 public record Lookup(String outputs, String from, List<Match> matches, boolean locking) {
     /**
-     * The condition that {@code expression}, of the type {@code castType}, equals one value of the input row.
+     * The condition that {@code expression}, which has the type of {@code localColumn}, equals one value of the input row.
      *
      * @param normalized whether the value is compared without padding or trailing zeros, since the two types differ
      */
-    public record Match(String expression, String castType, int valueIndex, Column valueColumn, boolean normalized) {}
+    public record Match(
+            String expression,
+            LocalTable.LocalColumn localColumn,
+            int valueIndex,
+            Column valueColumn,
+            boolean normalized) {
+        public String castType() {
+            return localColumn.castType();
+        }
+    }
 }

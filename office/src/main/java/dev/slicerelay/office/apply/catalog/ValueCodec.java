@@ -83,7 +83,7 @@ public abstract class ValueCodec {
     }
 
     public static String trimFraction(String number) {
-        return number.indexOf('.') < 0 ? number : number.replaceFirst("\\.?0*\\z", "");
+        return number.indexOf('.') < 0 ? number : number.replaceFirst("\\.?(?<!0)0*+\\z", "");
     }
 
     private static boolean isUnrepresentable(Column column, Row row, int index) {

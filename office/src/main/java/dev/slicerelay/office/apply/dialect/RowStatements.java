@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
@@ -30,6 +31,11 @@ public interface RowStatements {
     }
 
     ValueCodec getCodec();
+
+    /** Returns warnings about the stored values of {@code schema}. No transaction may be open. */
+    default List<Warning> listValueWarnings(Schema schema) throws SQLException {
+        return List.of();
+    }
 
     /**
      * Keeps the statements of local triggers from changing the replicated rows and columns of {@code tables} in this

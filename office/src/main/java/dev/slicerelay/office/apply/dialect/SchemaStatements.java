@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.dialect;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -69,7 +70,8 @@ public abstract class SchemaStatements {
 
     public abstract void dropPrimaryKey(TableName table) throws SQLException;
 
-    public abstract void addPrimaryKey(Table table) throws SQLException;
+    /** {@code previous} is the table before {@link #dropPrimaryKey}. */
+    public abstract void addPrimaryKey(Table table, LocalTable previous) throws SQLException;
 
     public abstract boolean canDeclareForeignKey(Column child, Column parent);
 

@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -88,8 +89,10 @@ final class DatabaseWriter implements AutoCloseable {
                 .toList();
     }
 
-    List<Warning> listWarnings() {
-        return local.listWarnings();
+    List<Warning> listWarnings() throws SQLException {
+        List<Warning> warnings = new ArrayList<>(local.listWarnings());
+        warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
+        return warnings;
     }
 
     long getExceptionWriteCount() {

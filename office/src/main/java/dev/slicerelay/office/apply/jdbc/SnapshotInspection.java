@@ -124,8 +124,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
         long[] rowCount = new long[1];
         ValueCodec codec = reader.getRowStatements().getCodec();
         String sql = "SELECT "
-                + SqlText.joinEach(
-                        mapping.columns(), ", ", column -> codec.formatOutput(column.column(), column.expression()))
+                + SqlText.joinEach(mapping.columns(), ", ", column -> column.formatOutput(codec))
                 + " FROM " + mapping.local().name().toSql();
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();

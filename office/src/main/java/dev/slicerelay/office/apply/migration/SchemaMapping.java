@@ -49,7 +49,12 @@ public final class SchemaMapping {
      * @param previous the column's definition in the stored schema, or null if the office does not have the column
      * @param expression the value after the migration, in terms of the columns before it
      */
-    public record ColumnMapping(Column column, @Nullable Column previous, String expression, boolean retyped) {}
+    public record ColumnMapping(Column column, @Nullable Column previous, String expression, boolean retyped) {
+        /** Returns the output expression with which an inspection reads this column. */
+        public String formatOutput(ValueCodec codec) {
+            return expression.equals(UNKNOWN_VALUE) ? expression : codec.formatOutput(column, expression);
+        }
+    }
 
     /**
      * A table that exists in the office database.

@@ -76,7 +76,7 @@ final class TableMigration {
             migrateColumn(column);
         }
         if (replacesKey) {
-            statements.addPrimaryKey(mapping.table());
+            statements.addPrimaryKey(mapping.table(), local);
         }
         references.attachKeys();
         return unwrittenValues;

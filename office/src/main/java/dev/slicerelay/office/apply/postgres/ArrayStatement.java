@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -38,9 +40,10 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
         List<Lookup.Match> values = new ArrayList<>(table.matchColumns(columns));
         values.addAll(table.matchColumns(table.getTable().keyColumns()));
         return new ArrayStatement(
-                "UPDATE " + table.getSqlName() + " SET " + formatEqualities(values, 0, columns.size(), ", ") + " FROM ",
+                "UPDATE " + table.getSqlName() + " SET "
+                        + SqlText.joinRange(columns.size(), ", ", index -> formatAssignment(values, index)) + " FROM ",
                 values,
-                " WHERE " + formatEqualities(values, columns.size(), values.size(), " AND "));
+                " WHERE " + formatEqualities(values, columns.size(), values.size()));
     }
 
     /** Inserts into {@code stagingName} the table oid and ctid of each stored row, followed by its new values. */
@@ -64,8 +67,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
 
     /** {@code suffix} follows the condition that each of {@code values} equals its input column. */
     static ArrayStatement createJoin(String prefix, List<Lookup.Match> values, String suffix) {
-        return new ArrayStatement(
-                prefix, values, " WHERE " + formatEqualities(values, 0, values.size(), " AND ") + suffix);
+        return new ArrayStatement(prefix, values, " WHERE " + formatEqualities(values, 0, values.size()) + suffix);
     }
 
     /** Appends to {@code select} the input under the alias {@code p}, with the names and types of the table's columns. */
@@ -88,7 +90,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                 "SELECT found.*, _slicerelay_position FROM ",
                 values,
                 ", LATERAL (SELECT " + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
-                        + formatEqualities(values, 0, values.size(), " AND ") + " LIMIT 1"
+                        + formatEqualities(values, 0, values.size()) + " LIMIT 1"
                         + (lookup.locking() ? " FOR UPDATE" : "") + ") found");
     }
 
@@ -106,11 +108,20 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                 + ", _slicerelay_position)";
     }
 
-    private static String formatEqualities(List<Lookup.Match> values, int start, int end, String delimiter) {
+    /** An identity column can only be set to the next value of its sequence, which the caller must have prepared. */
+    private static String formatAssignment(List<Lookup.Match> values, int index) {
+        Lookup.Match value = values.get(index);
+        return value.expression() + " = "
+                + (value.localColumn().identitySequence() == null ? formatValue(values, index) : "DEFAULT");
+    }
+
+    private static String formatEqualities(List<Lookup.Match> values, int start, int end) {
         return SqlText.joinRange(
                 end - start,
-                delimiter,
-                index -> values.get(start + index).expression() + " = " + formatValue(values, start + index));
+                " AND ",
+                index -> values.get(start + index).expression() + " "
+                        + values.get(start + index).localColumn().equalityOperator() + " "
+                        + formatValue(values, start + index));
     }
 
     /** An integer that is too large for a column must compare as unequal to it, not fail in the cast. */
@@ -119,6 +130,8 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
         if (type.equals("smallint") || type.equals("integer") || type.equals("bigint")) {
             type = values.get(index).valueColumn().kind() == ValueKind.INTEGER ? "bigint" : "numeric";
         }
-        return SqlText.OWN_PREFIX + index + "::" + type;
+        Column column = values.get(index).valueColumn();
+        return SqlText.OWN_PREFIX + index + (MoneyText.isMoney(column) ? "::" + MoneyText.getNumericType(column) : "")
+                + "::" + type;
     }
 }

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -30,7 +31,10 @@ final class BinaryArray extends PGobject implements PGBinaryObject {
     static @Nullable BinaryArray[] encodeArrays(List<Lookup.Match> values, RowBatch rows) {
         @Nullable BinaryType[] types = new BinaryType[values.size()];
         for (int index = 0; index < types.length; index++) {
-            types[index] = values.get(index).normalized() ? null : selectType(values.get(index));
+            types[index] = values.get(index).normalized()
+                            || MoneyText.isMoney(values.get(index).valueColumn())
+                    ? null
+                    : selectType(values.get(index));
         }
         int[] byteCounts = BinaryType.computeMaxBytes(types, values, rows);
         @Nullable BinaryArray[] arrays = new BinaryArray[types.length];

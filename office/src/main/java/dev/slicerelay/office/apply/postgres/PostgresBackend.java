@@ -73,6 +73,8 @@ public final class PostgresBackend implements Backend {
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.
         properties.setProperty("binaryTransfer", "false");
+        // The driver would enable it for these types regardless.
+        properties.setProperty("binaryTransferDisable", "POINT,BOX");
         KeepAliveSocketFactory.configureDriver(properties);
         properties.setProperty("preferQueryMode", "extended");
         properties.setProperty("prepareThreshold", "1");
@@ -85,8 +87,10 @@ public final class PostgresBackend implements Backend {
             }
             session.executeScript("postgres/session");
             session.executeSql(setupSql);
+            int moneyFractionDigits = (int) session.queryLong("SELECT scale(0::money::numeric)");
             session.getConnection().setAutoCommit(false);
-            return new PostgresDialect(session, surrogates, connectionPermit);
+            return new PostgresDialect(
+                    session, new PostgresValueCodec(surrogates, moneyFractionDigits), connectionPermit);
         } catch (SQLException e) {
             session.close();
             throw e;

@@ -4,7 +4,6 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
-import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
@@ -42,10 +41,10 @@ final class PostgresDialect implements Dialect {
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
-    PostgresDialect(SqlSession session, Surrogates surrogates, LoadPermit permit) {
+    PostgresDialect(SqlSession session, PostgresValueCodec codec, LoadPermit permit) {
         this.session = session;
         localWrites = new LocalWrites(session);
-        rowStatements = new PostgresRowStatements(this, new PostgresValueCodec(surrogates), permit);
+        rowStatements = new PostgresRowStatements(this, codec, permit);
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.MoneyText;
+import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -82,8 +84,10 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
-        // COPY invokes no rule.
-        if (table.getLocal().hasRules() || (!loading && rows.size() < MIN_COPY_ROW_COUNT)) {
+        // COPY invokes no rule, and would read money in the format of the locale.
+        if (table.getLocal().hasRules()
+                || table.getTable().columns().stream().anyMatch(MoneyText::isMoney)
+                || (!loading && rows.size() < MIN_COPY_ROW_COUNT)) {
             return insertRows(table, rows);
         }
         loading = true;
@@ -98,7 +102,30 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
         permit.admitWrites(rows.size());
-        return executeUpdate(getWrite(table, Operation.UPDATE, columns), rows);
+        ArrayStatement update = getWrite(table, Operation.UPDATE, columns);
+        List<Lookup.Match> identities = listIdentities(table, columns);
+        if (identities.isEmpty()) {
+            return executeUpdate(update, rows);
+        }
+        int rowCount = 0;
+        for (int index = 0; index < rows.size(); index++) {
+            Row row = rows.getRow(index);
+            for (Lookup.Match identity : identities) {
+                dialect.getSession()
+                        .hasRows(
+                                "SELECT setval(?::regclass, ?::bigint, false)",
+                                identity.localColumn().identitySequence(),
+                                codec.encodeMatch(identity, row));
+            }
+            rowCount += executeUpdate(update, new RowBatch(1, _ -> row));
+        }
+        return rowCount;
+    }
+
+    private static List<Lookup.Match> listIdentities(BoundTable table, List<Integer> columns) {
+        return table.matchColumns(columns).stream()
+                .filter(column -> column.localColumn().identitySequence() != null)
+                .toList();
     }
 
     @Override
@@ -131,6 +158,9 @@ final class PostgresRowStatements implements RowStatements {
     public void probeRefusals(
             BoundTable table, Operation operation, List<Integer> columns, RowBatch rows, RefusalConsumer consumer)
             throws SQLException {
+        if (!listIdentities(table, columns).isEmpty()) {
+            return;
+        }
         ArrayStatement write = getWrite(table, operation, columns);
         SqlSession session = dialect.getSession();
         String body = PROBE_REFUSALS.replace("%s", write.formatForRecord("_slicerelay_row"));

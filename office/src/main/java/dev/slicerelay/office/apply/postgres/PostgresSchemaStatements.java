@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
@@ -98,6 +100,11 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public String formatInitialValue(Column column) {
+        if (MoneyText.isMoney(column)) {
+            String amount = MoneyText.formatNumeric(column, requireNonNull(column.initialValue()));
+            return dialect.getLocalValueSyntax().quoteLiteral(amount) + "::" + MoneyText.getNumericType(column) + "::"
+                    + column.sqlType();
+        }
         String escaped =
                 requireNonNull(column.initialValue()).replace("\\", "\\\\").replace("'", "''");
         return "CAST(E'" + escaped + "' AS " + column.sqlType() + ")";
@@ -177,7 +184,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void addPrimaryKey(Table table) throws SQLException {
+    public void addPrimaryKey(Table table, LocalTable previous) throws SQLException {
         alterTable(dialect.getTableName(table), "ADD " + formatPrimaryKey(table));
     }
 

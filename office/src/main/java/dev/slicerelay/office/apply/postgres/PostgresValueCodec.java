@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
@@ -11,10 +12,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
-/** Exchanges every value with PostgreSQL in its text form. */
+/** Exchanges every value with PostgreSQL in its text form, and money in that of numeric. */
 final class PostgresValueCodec extends ValueCodec {
-    PostgresValueCodec(Surrogates surrogates) {
+    private final int moneyFractionDigits;
+
+    /** {@code moneyFractionDigits} is that of the office database's {@code lc_monetary}. */
+    PostgresValueCodec(Surrogates surrogates, int moneyFractionDigits) {
         super(surrogates);
+        this.moneyFractionDigits = moneyFractionDigits;
     }
 
     @Override
@@ -24,7 +29,8 @@ final class PostgresValueCodec extends ValueCodec {
 
     @Override
     public Object encodeBytes(Column column, Row row, int index) {
-        return PostgresText.formatValue(column, row, index);
+        String text = PostgresText.formatValue(column, row, index);
+        return MoneyText.isMoney(column) ? MoneyText.formatNumeric(column, text) : text;
     }
 
     @Override
@@ -42,6 +48,9 @@ final class PostgresValueCodec extends ValueCodec {
     /** The output function of xml removes a leading line feed, whereas the cast to text returns the stored value. */
     @Override
     public String formatOutput(Column column, String expression) {
+        if (MoneyText.isMoney(column)) {
+            return expression + "::" + MoneyText.getNumericType(column);
+        }
         return column.sqlType().startsWith("xml")
                 ? expression + "::" + column.sqlType().replace("xml", "text")
                 : expression;
@@ -49,6 +58,8 @@ final class PostgresValueCodec extends ValueCodec {
 
     @Override
     public boolean isExactType(Column column, String localType) {
-        return localType.equals(column.sqlType());
+        return localType.equals(column.sqlType())
+                && (!MoneyText.isMoney(column)
+                        || moneyFractionDigits >= MoneyText.C_LOCALE_FRACTION_DIGITS + column.scale());
     }
 }

@@ -143,7 +143,7 @@ public final class ChangeWriter {
                     // A key that is equal but not identical belongs to the row that has replaced the one to delete.
                     if (!change.isDelete()
                             || Arrays.equals(change.key, RowWriter.extractKey(table.getTable(), stored))) {
-                        change.storedImage = stored;
+                        change.storedImage = table.alignAmounts(stored, change.image);
                     }
                 });
     }
@@ -358,7 +358,8 @@ public final class ChangeWriter {
         statements.findMatches(
                 table.getRowLookup(), table.createKeyBatch(written, change -> change.key), (index, result) -> {
                     Change readBack = new Change(table.getIndex(), written.get(index).key, written.get(index).image);
-                    readBack.storedImage = table.getRowDecoder().mapRow(result);
+                    readBack.storedImage =
+                            table.alignAmounts(table.getRowDecoder().mapRow(result), readBack.image);
                     if (readBack.needsWrite()) {
                         throw createTypeError(
                                 table, readBack.findChangedColumns(table).nextSetBit(0));

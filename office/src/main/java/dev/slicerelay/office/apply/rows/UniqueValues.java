@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.rows;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalIndex;
 import java.util.ArrayList;
@@ -129,6 +130,8 @@ final class UniqueValues {
             hash = Hashing.addLong(hash, column);
             if (row.isNull(column)) {
                 return OptionalLong.empty();
+            } else if (row.getKind(column) == ValueKind.AMOUNT) {
+                value.addBytes(row.getArray(), row.getOffset(column), row.getSignificantLength(column));
             } else if (key.ignoresCase() && !row.isLong(column)) {
                 value.addString(row.getString(column).toLowerCase(Locale.ROOT));
             } else {

@@ -12,7 +12,10 @@ final class SqliteConversions {
 
     /** Returns an expression over the column {@code to.name()}. A value that has no equivalent stays as it is. */
     static String formatConversion(Column from, Column to) {
-        String value = SqlText.quoteName(to.name());
+        String name = SqlText.quoteName(to.name());
+        String value = from.kind() == ValueKind.AMOUNT
+                ? ExactNumberFunction.formatCall(name, from.withKind(ValueKind.TEXT, from.scale()))
+                : name;
         // The comparison applies numeric affinity to a text, which converts it only if all of it is a number.
         String number = "iif(CAST(" + value + " AS NUMERIC) = " + value + ", CAST(" + value + " AS NUMERIC), NULL)";
         String timestamp = "iif(" + value + " GLOB " + ISO_DATE_PATTERN + ", " + value + ", NULL)";
@@ -24,15 +27,23 @@ final class SqliteConversions {
                         + ") IN ('f', 'false', 'n', 'no', 'off') THEN 0 ELSE " + number + " <> 0 END";
             case DECIMAL -> formatRounding(number, to.scale());
             case REAL, DOUBLE -> "CAST(" + number + " AS REAL)";
-            case NUMERIC -> value;
+            case NUMERIC, AMOUNT -> ExactNumberFunction.formatCall(value, to);
             case DATE -> "date(substr(" + timestamp + ", 1, 10))";
             case TIME -> isTimestamp(from) ? formatTimeOfDay(timestamp) : value;
             case TIMESTAMP -> formatTimestamp(from, timestamp);
             case TIMESTAMPTZ -> formatTimestamp(from, timestamp) + " || 'Z'";
             case BYTES -> "CAST(" + value + " AS BLOB)";
-            case TEXT, PADDED_TEXT -> formatText(from, value, timestamp);
+            case TEXT, PADDED_TEXT ->
+                isExactNumber(to) ? ExactNumberFunction.formatCall(value, to) : formatText(from, value, timestamp);
         };
         return "coalesce(" + converted + ", " + value + ")";
+    }
+
+    /** Returns whether {@code column} is money, or a numeric that a double may not hold. */
+    static boolean isExactNumber(Column column) {
+        return column.kind() == ValueKind.NUMERIC
+                || column.kind() == ValueKind.AMOUNT
+                || column.sqlType().equals("money");
     }
 
     /** Rounds the shortest decimal form, because the nearest double of a tie such as 1.005 may be below it. */
@@ -53,7 +64,7 @@ final class SqliteConversions {
                 "substr(" + timestamp + ", 1, 10) || ' ' || " + formatTimeOfDay(timestamp)
                         + (from.kind() == ValueKind.TIMESTAMPTZ ? " || '+00'" : "");
             case BYTES -> "iif(" + value + " NOTNULL, '\\x' || lower(hex(" + value + ")), NULL)";
-            case INTEGER, NUMERIC, DATE, TIME, TEXT, PADDED_TEXT -> "CAST(" + value + " AS TEXT)";
+            case INTEGER, NUMERIC, AMOUNT, DATE, TIME, TEXT, PADDED_TEXT -> "CAST(" + value + " AS TEXT)";
         };
     }
 

@@ -61,6 +61,7 @@ final class SqliteDialect implements Dialect {
             throws SQLException {
         this.permit = permit;
         this.session = session;
+        ExactNumberFunction.registerFunction(session.getConnection());
         orphans = new OrphanScanner(session);
         rollbackTriggers = new RollbackTriggers(session);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
@@ -35,6 +36,7 @@ final class SqliteRowStatements implements RowStatements {
     private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
+    private final NumericBlobMonitor blobs;
     private final LoadPermit permit;
     private final SqliteTriggerGuard guard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
@@ -51,6 +53,7 @@ final class SqliteRowStatements implements RowStatements {
         this.dialect = dialect;
         session = dialect.getSession();
         this.codec = codec;
+        blobs = new NumericBlobMonitor(session);
         guard = new SqliteTriggerGuard(session);
     }
 
@@ -76,6 +79,11 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public List<Warning> listValueWarnings(Schema schema) throws SQLException {
+        return blobs.listWarnings(schema);
+    }
+
+    @Override
     public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
         guard.createGuards(tables);
     }
@@ -87,12 +95,14 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
+        blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
         return executeRows(table, getStatements(table).getInsert(false), rows, !table.hasSecondaryIndexes());
     }
 
     /** A multi-row statement journals each page that it changes, and a secondary index adds a page per row. */
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
+        blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
         admitWrites(rows);
         if (staging != null) {
             return executeRows(table, staging.getStatements().getInsert(true), rows, true);
@@ -102,6 +112,7 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
+        blobs.inspectWrites(table.getTable(), columns, rows);
         admitWrites(rows);
         return executeRows(table, getStatements(table).getUpdate(columns), rows, false);
     }

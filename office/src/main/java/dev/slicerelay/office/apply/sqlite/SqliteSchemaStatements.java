@@ -9,6 +9,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
@@ -17,10 +18,12 @@ import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -100,20 +103,37 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     /** Accepts the conversions whose result is always a valid stored value of the new kind. */
     @Override
-    public boolean canConvert(TableName table, Column from, Column to) {
+    public boolean canConvert(TableName table, Column from, Column to) throws SQLException {
+        if (SqliteConversions.isExactNumber(to)) {
+            return SqliteConversions.isExactNumber(from)
+                    || from.kind() == ValueKind.INTEGER
+                    || from.kind() == ValueKind.DECIMAL;
+        }
         return switch (to.kind()) {
             case TEXT, PADDED_TEXT ->
                 from.kind() == ValueKind.INTEGER
                         || from.kind() == ValueKind.DATE
                         || !(from.kind().isLong() || from.kind() == ValueKind.BYTES);
-            case NUMERIC -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.DECIMAL;
-            case DECIMAL, INTEGER -> from.kind() == ValueKind.INTEGER || from.kind() == ValueKind.BOOLEAN;
+
+            case DECIMAL, INTEGER ->
+                from.kind() == ValueKind.INTEGER
+                        || from.kind() == ValueKind.BOOLEAN
+                        || (to.kind() == ValueKind.INTEGER && holdsOnlyIntegers(table, from));
             default -> false;
         };
     }
 
+    private boolean holdsOnlyIntegers(TableName table, Column column) throws SQLException {
+        String value = SqlText.quoteName(column.name());
+        return !session.hasRows("SELECT 1 FROM " + table.toSql() + " WHERE CAST(CAST(" + value
+                + " AS INTEGER) AS TEXT) <> CAST(" + value + " AS TEXT)");
+    }
+
     @Override
     public String formatConversion(String columnName, Column to) {
+        if (SqliteConversions.isExactNumber(to)) {
+            return ExactNumberFunction.formatCall(SqlText.quoteName(columnName), to);
+        }
         return "CAST(" + SqlText.quoteName(columnName) + (to.kind().isLong() ? " AS INTEGER)" : " AS TEXT)");
     }
 
@@ -131,6 +151,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
     public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
         SqliteTableDefinition definition = readDefinition(table);
         definition.setColumnType(column.name(), getColumnType(column));
+        List<String> key = session.queryList(
+                "SELECT name FROM pragma_table_info(?) WHERE pk", result -> result.getString(1), table.name());
+        if (getColumnType(column).equals("INTEGER")
+                && key.size() == 1
+                && SqliteDialect.NAME_ORDER.compare(key.getFirst(), column.name()) == 0) {
+            preventRowidChange(table, definition, column.name(), expression);
+        }
         rebuildTable(
                 table,
                 definition,
@@ -162,10 +189,15 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void addPrimaryKey(Table table) throws SQLException {
+    public void addPrimaryKey(Table table, LocalTable previous) throws SQLException {
         SqliteTableDefinition definition = readDefinition(dialect.getTableName(table));
         definition.addConstraint(formatPrimaryKey(table));
-        definition.setWithoutRowid(!hasRowidKey(table));
+        if (new SqliteTableDefinition(previous.definition()).isWithoutRowid()) {
+            definition.setWithoutRowid(!hasRowidKey(table));
+        } else if (hasRowidKey(table)) {
+            String key = SqlText.getColumnNames(table, table.keyColumns()).getFirst();
+            preventRowidChange(dialect.getTableName(table), definition, key, SqlText.quoteName(key));
+        }
         rebuildTable(dialect.getTableName(table), definition, SqlText::quoteName);
     }
 
@@ -215,7 +247,36 @@ final class SqliteSchemaStatements extends SchemaStatements {
         for (String index : session.queryList(sql, result -> result.getString(1), table.name(), columnName)) {
             session.executeSql("DROP INDEX " + SqlText.quoteName(index));
         }
+        List<String> quotedStringObjects = listObjectsWithQuotedStrings();
         super.dropColumn(table, columnName);
+        for (String object : listObjectsWithQuotedStrings()) {
+            if (!quotedStringObjects.contains(object)) {
+                throw new RejectedWriteException(object + " uses the column");
+            }
+        }
+    }
+
+    /**
+     * Returns the objects in which SQLite reads a double-quoted name as a string, because no column has that name. Every
+     * RENAME COLUMN gives such strings single quotes.
+     */
+    private List<String> listObjectsWithQuotedStrings() throws SQLException {
+        Map<String, String> before = readObjectStatements();
+        session.executeSql("SAVEPOINT probe");
+        renameColumn(new TableName("", SqlText.OWN_PREFIX + "state"), "id", "id");
+        Map<String, String> after = readObjectStatements();
+        session.executeSql("ROLLBACK TO probe");
+        session.executeSql("RELEASE probe");
+        after.entrySet().removeAll(before.entrySet());
+        return List.copyOf(after.keySet());
+    }
+
+    private Map<String, String> readObjectStatements() throws SQLException {
+        Map<String, String> statements = new LinkedHashMap<>();
+        session.scanRows(
+                "SELECT type || ' ' || name, sql FROM sqlite_schema WHERE sql NOTNULL",
+                result -> statements.put(result.getString(1), result.getString(2)));
+        return statements;
     }
 
     /** Later inserts omit the column, and would store its initial value. */
@@ -275,14 +336,30 @@ final class SqliteSchemaStatements extends SchemaStatements {
         }
     }
 
+    /** A key that is declared INTEGER replaces the rowid, and one that is declared INT does not. */
+    private void preventRowidChange(
+            TableName table, SqliteTableDefinition definition, String keyColumn, String keyExpression)
+            throws SQLException {
+        Optional<String> rowid = definition.findRowidName();
+        if (rowid.isPresent()
+                && session.hasRows(
+                        "SELECT 1 FROM " + table.toSql() + " WHERE " + rowid.get() + " IS NOT " + keyExpression)) {
+            definition.setColumnType(keyColumn, "INT");
+        }
+    }
+
+    /** Keeps rowids, by which a full-text index or a local table may refer to rows. */
     private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
             throws SQLException {
         List<String> indexesAndTriggers = session.queryList(
                 "SELECT sql FROM sqlite_schema WHERE type <> 'table' AND tbl_name = ? COLLATE NOCASE AND sql NOTNULL ORDER BY rowid",
                 result -> result.getString(1),
                 table.name());
-        List<String> columns =
-                session.queryList("SELECT name FROM pragma_table_info(?)", result -> result.getString(1), table.name());
+        List<String> columns = new ArrayList<>(session.queryList(
+                "SELECT name FROM pragma_table_info(?)", result -> result.getString(1), table.name()));
+        if (!readDefinition(table).isWithoutRowid()) {
+            definition.findRowidName().ifPresent(columns::addFirst);
+        }
         session.executeSql(definition.formatStatement(REBUILT_TABLE));
         runWithPragma(
                 "ignore_check_constraints",

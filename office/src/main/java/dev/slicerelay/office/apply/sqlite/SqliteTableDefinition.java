@@ -5,10 +5,12 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Edits a SQLite CREATE TABLE statement, and keeps every column and constraint that an edit does not name. */
 final class SqliteTableDefinition {
@@ -80,6 +82,21 @@ final class SqliteTableDefinition {
         return "CREATE TABLE " + name.toSql() + " (\n  "
                 + SqlText.joinEach(
                         elements, ",\n  ", tokens -> String.join("", tokens).strip()) + "\n)" + options;
+    }
+
+    boolean isWithoutRowid() {
+        return withoutRowid;
+    }
+
+    /** Returns a name of the rowid that no column hides, if the table has a rowid. */
+    Optional<String> findRowidName() {
+        return Stream.of("rowid", "_rowid_", "oid")
+                .filter(name -> !withoutRowid && elements.stream().noneMatch(element -> hasName(element, name)))
+                .findFirst();
+    }
+
+    private static boolean hasName(List<String> element, String name) {
+        return SqliteDialect.NAME_ORDER.compare(unquoteName(element.getFirst()), name) == 0;
     }
 
     void setWithoutRowid(boolean value) {
@@ -155,7 +172,7 @@ final class SqliteTableDefinition {
 
     private List<String> findColumn(String columnName) {
         return elements.stream()
-                .filter(element -> SqliteDialect.NAME_ORDER.compare(unquoteName(element.getFirst()), columnName) == 0)
+                .filter(element -> hasName(element, columnName))
                 .findFirst()
                 .orElseThrow();
     }

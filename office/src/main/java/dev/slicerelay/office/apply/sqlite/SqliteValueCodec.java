@@ -49,11 +49,23 @@ final class SqliteValueCodec extends ValueCodec {
             case INTEGER, BOOLEAN -> "INTEGER";
             // REAL affinity stores -0.0 as 0. A column with no declared type keeps every bit.
             case REAL, DOUBLE -> "";
-            case DECIMAL -> "NUMERIC";
+            case DECIMAL, AMOUNT -> "NUMERIC";
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, NUMERIC, TEXT -> "TEXT";
             case PADDED_TEXT -> "TEXT COLLATE RTRIM";
             case BYTES -> "BLOB";
         };
+    }
+
+    /** Returns the column as which to bind values for {@code localType}. TEXT affinity would reformat a bound number. */
+    static Column getBoundColumn(Column column, String localType) {
+        return column.kind() == ValueKind.AMOUNT && hasTextAffinity(localType)
+                ? column.withKind(ValueKind.NUMERIC, column.scale())
+                : column;
+    }
+
+    private static boolean hasTextAffinity(String localType) {
+        String type = localType.toUpperCase(Locale.ROOT);
+        return !type.contains("INT") && Stream.of("CHAR", "CLOB", "TEXT").anyMatch(type::contains);
     }
 
     /** Follows "Determination Of Column Affinity" in SQLite's manual. */
@@ -61,13 +73,14 @@ final class SqliteValueCodec extends ValueCodec {
     public boolean isExactType(Column column, String localType) {
         String type = localType.toUpperCase(Locale.ROOT);
         boolean isInteger = type.contains("INT");
-        boolean isText = !isInteger && Stream.of("CHAR", "CLOB", "TEXT").anyMatch(type::contains);
+        boolean isText = hasTextAffinity(type);
         if (!isInteger && !isText && (type.isEmpty() || type.contains("BLOB"))) {
             return true;
         }
         boolean isReal = !isInteger && Stream.of("REAL", "FLOA", "DOUB").anyMatch(type::contains);
         return switch (column.kind()) {
             case INTEGER -> !isText && !isReal;
+            case AMOUNT -> isText || !isReal;
             case BOOLEAN, DECIMAL -> !isText;
             case REAL, DOUBLE -> false;
             case NUMERIC, TEXT, PADDED_TEXT -> isText;
@@ -77,7 +90,11 @@ final class SqliteValueCodec extends ValueCodec {
 
     @Override
     public Object encodeBytes(Column column, Row row, int index) {
-        return column.kind() == ValueKind.BYTES ? row.getBytes(index) : row.getString(index);
+        return switch (column.kind()) {
+            case BYTES -> row.getBytes(index);
+            case AMOUNT -> SqliteAmounts.encodeAmount(row.getString(index));
+            default -> row.getString(index);
+        };
     }
 
     @Override
@@ -130,6 +147,13 @@ final class SqliteValueCodec extends ValueCodec {
         }
         if (column.kind() == ValueKind.BYTES) {
             statement.bindBlob(parameter, value);
+        } else if (column.kind() == ValueKind.AMOUNT) {
+            switch (SqliteAmounts.encodeAmount(new String(value, StandardCharsets.ISO_8859_1))) {
+                case Long number -> statement.bindLong(parameter, number);
+                case Double number -> statement.bindDouble(parameter, number);
+                case byte[] digits -> statement.bindBlob(parameter, digits);
+                default -> statement.bindText(parameter, value);
+            }
         } else {
             statement.bindText(parameter, value);
         }
@@ -198,6 +222,10 @@ final class SqliteValueCodec extends ValueCodec {
 
     @Override
     public void decodeNonNull(Column column, boolean isCompared, Object value, RowWriter output) {
+        if (column.kind() == ValueKind.AMOUNT) {
+            output.addString(SqliteAmounts.decodeAmount(value));
+            return;
+        }
         requireValid(column, (column.kind() == ValueKind.BYTES) == (value instanceof byte[]));
         if (value instanceof byte[] bytes) {
             output.addBytes(bytes, 0, bytes.length);

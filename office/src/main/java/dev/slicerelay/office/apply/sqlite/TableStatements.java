@@ -24,6 +24,7 @@ final class TableStatements {
 
     // No field references the BoundTable, which is the weak key of a cache of these instances.
     private final Table table;
+    private final List<Column> boundColumns;
     private final String sqlName;
     private final List<Integer> writableColumns;
     private final String conflictPolicy;
@@ -64,6 +65,10 @@ final class TableStatements {
      */
     TableStatements(BoundTable bound, String sqlName, boolean alwaysAborting) {
         table = bound.getTable();
+        boundColumns = table.columns().stream()
+                .map(column -> SqliteValueCodec.getBoundColumn(
+                        column, bound.getLocal().getColumn(column.name()).type()))
+                .toList();
         this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
         conflictPolicy = alwaysAborting || hasConflictClause(bound.getLocal()) ? " OR ABORT" : "";
@@ -111,11 +116,7 @@ final class TableStatements {
                 + SqlText.joinEach(writableColumns, ", ", this::quoteColumn) + ") VALUES " + tuple;
         int groupRowCount = Math.max(1, PARAMETERS_PER_INSERT / writableColumns.size());
         return new Template(
-                sql,
-                table.columns(),
-                writableColumns,
-                groupRowCount,
-                () -> sql + ("," + tuple).repeat(groupRowCount - 1));
+                sql, boundColumns, writableColumns, groupRowCount, () -> sql + ("," + tuple).repeat(groupRowCount - 1));
     }
 
     private Template createUpdate(List<Integer> columns) {
@@ -123,7 +124,7 @@ final class TableStatements {
                 + SqlText.joinEach(columns, ", ", column -> quoteColumn(column) + " = ?") + formatKeyCondition();
         List<Integer> indexes = new ArrayList<>(columns);
         indexes.addAll(table.keyColumns());
-        return new Template(sql, table.columns(), indexes, 1, () -> sql);
+        return new Template(sql, boundColumns, indexes, 1, () -> sql);
     }
 
     /** IS also finds a hand-inserted row with NULL in its key. */

@@ -103,6 +103,7 @@ final class TestSchemas {
             case "double precision" -> ValueKind.DOUBLE;
             case "numeric(10,2)", "numeric(15,2)" -> ValueKind.DECIMAL;
             case "numeric", "numeric(20,2)" -> ValueKind.NUMERIC;
+            case "decimal" -> ValueKind.AMOUNT;
             case "date" -> ValueKind.DATE;
             case "time without time zone" -> ValueKind.TIME;
             case "timestamp without time zone" -> ValueKind.TIMESTAMP;

@@ -3,7 +3,6 @@ SET TimeZone = 'UTC';
 SET IntervalStyle = 'postgres';
 SET extra_float_digits = 3;
 SET bytea_output = 'hex';
-SET lc_monetary = 'C';
 SET array_nulls = on;
 SET xmloption = 'content';
 -- A policy that hid a local row from a reference check would let a delete cascade into it.

@@ -3,6 +3,7 @@ SELECT '', t.name, c.name, c.type, c.type, c."notnull", c.hidden > 0,
             WHEN c.dflt_value NOT GLOB '*[^0-9.+*/() -]*' OR upper(c.dflt_value) IN ('NULL', 'TRUE', 'FALSE')
                 OR c.dflt_value = quote(replace(substr(c.dflt_value, 2, length(c.dflt_value) - 2), '''''', ''''))
                 OR upper(c.dflt_value) = quote(unhex(c.dflt_value, 'xX'''))
-            THEN c.dflt_value END
+            THEN c.dflt_value END,
+       '=', NULL
 FROM sqlite_schema t, pragma_table_xinfo(t.name) c
 WHERE t.type = 'table' AND t.rootpage > 0

@@ -1,0 +1,108 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
+
+/**
+ * Finds the amount columns that hold a BLOB. It keeps the key of one such row for each column, so it scans a table only at first
+ * use, after a BLOB was written to a column that had none, and after that row has lost its BLOB. Not thread-safe.
+ */
+final class NumericBlobMonitor {
+    private final SqlSession session;
+
+    /** An empty key means that the column has no BLOB. A column without an entry must be scanned. */
+    private final Map<ColumnName, List<@Nullable Object>> blobKeys = new HashMap<>();
+
+    private record ColumnName(String table, Column column) {}
+
+    NumericBlobMonitor(SqlSession session) {
+        this.session = session;
+    }
+
+    /** Must be called for each write of {@code columns}. */
+    void inspectWrites(Table table, List<Integer> columns, RowBatch rows) {
+        for (int index : columns) {
+            Column column = table.columns().get(index);
+            if (column.kind() == ValueKind.AMOUNT && hasBlob(rows, index)) {
+                blobKeys.remove(new ColumnName(table.getDisplayName(), column), List.of());
+            }
+        }
+    }
+
+    private static boolean hasBlob(RowBatch rows, int column) {
+        return IntStream.range(0, rows.size())
+                .mapToObj(rows::getRow)
+                .anyMatch(row -> !row.isNull(column)
+                        && row.getLength(column) > SqliteAmounts.MAX_DOUBLE_DIGITS
+                        && SqliteAmounts.encodeAmount(row.getString(column)) instanceof byte[]);
+    }
+
+    List<Warning> listWarnings(Schema schema) throws SQLException {
+        Set<ColumnName> amountColumns = new HashSet<>();
+        List<String> blobColumns = new ArrayList<>();
+        for (Table table : schema.tables()) {
+            for (Column column : table.columns()) {
+                if (column.kind() == ValueKind.AMOUNT) {
+                    ColumnName name = new ColumnName(table.getDisplayName(), column);
+                    amountColumns.add(name);
+                    if (holdsBlob(table, name)) {
+                        blobColumns.add(name.table() + "." + column.name());
+                    }
+                }
+            }
+        }
+        blobKeys.keySet().retainAll(amountColumns);
+        return blobColumns.isEmpty() ? List.of() : List.of(Warning.forNumericBlobs(blobColumns));
+    }
+
+    private boolean holdsBlob(Table table, ColumnName name) throws SQLException {
+        List<@Nullable Object> key = blobKeys.get(name);
+        if (key != null && key.isEmpty()) {
+            return false;
+        }
+        List<String> keyNames = SqlText.getColumnNames(table, table.keyColumns());
+        String query = "SELECT " + SqlText.quoteNames(keyNames) + " FROM " + SqlText.quoteName(name.table())
+                + " WHERE typeof(" + SqlText.quoteName(name.column().name()) + ") = 'blob'";
+        String keyCondition = SqlText.joinEach(keyNames, "", column -> " AND " + SqlText.quoteName(column) + " IS ?");
+        try {
+            if (key == null || !session.hasRows(query + keyCondition, key.toArray())) {
+                key = session.queryList(query + " LIMIT 1", NumericBlobMonitor::readKey).stream()
+                        .findFirst()
+                        .orElse(List.of());
+                blobKeys.put(name, key);
+            }
+            return !key.isEmpty();
+        } catch (SQLException e) {
+            if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {
+                throw e;
+            }
+            // The table was dropped by hand, and a delivery will restore it.
+            return false;
+        }
+    }
+
+    private static List<@Nullable Object> readKey(ResultSet result) throws SQLException {
+        List<@Nullable Object> key = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+            key.add(result.getObject(column));
+        }
+        return key;
+    }
+}

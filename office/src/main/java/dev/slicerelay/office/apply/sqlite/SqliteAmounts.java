@@ -1,0 +1,56 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.regex.Pattern;
+
+/** The stored form of a {@link ValueKind#AMOUNT}: a number if that is exact, or else its digits as a BLOB, which no affinity rounds. */
+final class SqliteAmounts {
+    /** A double keeps every decimal of this precision. Text of this length is never stored as a BLOB. */
+    static final int MAX_DOUBLE_DIGITS = 15;
+
+    private static final int MAX_LONG_DIGITS = 19;
+    private static final int MAX_DOUBLE_EXPONENT = 307;
+    private static final Pattern FINITE = Pattern.compile("-?\\d+(\\.\\d+)?");
+
+    private SqliteAmounts() {}
+
+    /** Returns a Long, a Double or a byte array. Returns {@code text} itself if it is NaN or no numeric. */
+    static Object encodeAmount(String text) {
+        if (!FINITE.matcher(text).matches()) {
+            return text.equals("Infinity") || text.equals("-Infinity") ? Double.valueOf(text) : text;
+        }
+        BigDecimal amount = new BigDecimal(text);
+        int exponent = amount.precision() - amount.scale() - 1;
+        if (exponent < MAX_LONG_DIGITS && BigDecimal.valueOf(amount.longValue()).compareTo(amount) == 0) {
+            return amount.longValue();
+        }
+        if (Math.abs(exponent) <= MAX_DOUBLE_EXPONENT
+                && amount.round(new MathContext(MAX_DOUBLE_DIGITS)).compareTo(amount) == 0) {
+            return amount.doubleValue();
+        }
+        return ValueCodec.trimFraction(text).getBytes(US_ASCII);
+    }
+
+    /** Returns the text of a stored value, or throws {@link MalformedDataException} for a BLOB that no amount is stored as. */
+    static String decodeAmount(Object value) {
+        return switch (value) {
+            case Double number
+            when Double.isFinite(number) ->
+                BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+            case byte[] digits -> {
+                String text = new String(digits, US_ASCII);
+                if (!(encodeAmount(text) instanceof byte[])) {
+                    throw new MalformedDataException("the stored BLOB is not the text of a long numeric");
+                }
+                yield text;
+            }
+            default -> value.toString();
+        };
+    }
+}
