@@ -45,6 +45,7 @@ Conversion and clearing are part of the DDL, fire no trigger and override CHECK 
 ## What the random test found in the new code
 
 - A new exception took the id of one that the migration had kept, and its row was then neither stored nor reported.
+- A row that was held in the same group that deleted its parent was queued again, and never saved (seed 88).
 - Saved local values were restored by `UPDATE`, which a local trigger refused on 8 of 24 seeds. They are now part of the `INSERT`.
 
 ## Not solved

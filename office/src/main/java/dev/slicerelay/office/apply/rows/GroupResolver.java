@@ -38,6 +38,7 @@ final class GroupResolver {
     private final BoundSchema schema;
     private final PendingChanges pending;
     private final ChangeWriter writer;
+    private final Phase indefinitePhase;
     private final ReferenceChecker checker;
     private final GroupDependencies dependencies;
     private final List<BoundTable> tables = new ArrayList<>();
@@ -68,6 +69,7 @@ final class GroupResolver {
         this.schema = schema;
         this.pending = pending;
         this.writer = writer;
+        this.indefinitePhase = indefinitePhase;
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
         dependencies = new GroupDependencies(schema, pending, indefinitePhase);
     }
@@ -99,7 +101,7 @@ final class GroupResolver {
         if (error != null) {
             throw error;
         }
-        pending.removeActiveGroup();
+        pending.removeActiveGroup(indefinitePhase);
     }
 
     boolean hasBlockedChanges() {

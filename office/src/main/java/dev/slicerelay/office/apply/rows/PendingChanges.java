@@ -344,12 +344,15 @@ public final class PendingChanges implements AutoCloseable {
         }
     }
 
-    /** Removes the active group, which has been applied, and queues the changes that it blocked. */
-    void removeActiveGroup() throws SQLException {
+    /**
+     * Removes the active group, which has been applied, and moves the changes that it blocked to {@code dependentPhase}. That must
+     * be BLOCKED after the last group, because a queued change is never saved.
+     */
+    void removeActiveGroup(Phase dependentPhase) throws SQLException {
         SqlSession sql = getSession();
         sql.executeUpdate(
                 "UPDATE change SET phase = ?1 WHERE +phase < ?1 AND blocker IN (SELECT label FROM change WHERE phase = ?2)",
-                Phase.QUEUED.ordinal(),
+                dependentPhase.ordinal(),
                 Phase.ACTIVE.ordinal());
         sql.executeUpdate("DELETE FROM change WHERE phase = ?", Phase.ACTIVE.ordinal());
         sql.executeUpdate("DELETE FROM dependency");

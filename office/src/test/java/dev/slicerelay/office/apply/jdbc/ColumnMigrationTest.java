@@ -121,6 +121,18 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void convertsTextKeyWithoutDeletingRows() throws SQLException {
+        selectSchema("item: id text");
+        office.reconcileRows("item|1", "item|2");
+        office.addRefusal("item", "DELETE", "true");
+
+        selectSchema("item: id bigint");
+
+        assertThat(office.reconcileRows("item|1")).isEqualTo(1);
+        assertThat(office.listExceptions()).containsExactly("PARKED item|2");
+    }
+
+    @Test
     void renamesDespiteBrokenView() throws SQLException {
         assumeTrue(engine == Engine.SQLITE, "PostgreSQL allows no broken view");
         selectSchema("item: id integer; cost integer");

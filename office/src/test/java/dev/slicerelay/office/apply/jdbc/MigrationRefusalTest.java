@@ -87,6 +87,15 @@ class MigrationRefusalTest extends OfficeTestBase {
     }
 
     @Test
+    void savesHeldChildOfEvictedRowThatWasRetained() {
+        selectSchema(SUPPLIER, SUPPLIED_PRODUCT, PRICE);
+        office.reconcileRows("price|1|1");
+        office.restartOffice();
+
+        assertThat(office.listExceptions()).containsExactly("HELD price|1");
+    }
+
+    @Test
     void reportsRefusedDeleteOfRemovedTableUntilItSucceeds() throws SQLException {
         office.addRefusal("price", "DELETE", "old.id = 1");
         for (String[] tables : List.of(new String[] {SUPPLIER}, new String[] {SUPPLIER, "tag#4: id integer"})) {
