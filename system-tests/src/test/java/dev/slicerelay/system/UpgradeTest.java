@@ -1,0 +1,145 @@
+package dev.slicerelay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.CommandResult;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.Launcher;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.NodeProcess;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.TcpProxy;
+import dev.slicerelay.testkit.oracle.SliceOracle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Upgrades an installation that the last release, built from the repository's history, has created and used. */
+class UpgradeTest {
+    private static final String RELEASED_COMMIT = "0a2237c";
+    private static final long SLICE_BYTES = 1_000_000;
+    private static final String SCHEMA = """
+            CREATE TABLE branch (id integer PRIMARY KEY);
+            CREATE TABLE account (
+                id integer PRIMARY KEY, branch_id integer NOT NULL REFERENCES branch, name text, balance numeric, body text);
+            INSERT INTO branch VALUES (1), (2), (3);
+            INSERT INTO account
+            SELECT n, 1 + n % 3, 'Account ' || n, n * 1.50, (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 64) part)
+            FROM generate_series(0, 2999) n
+            """;
+    private static final String RULES = "offices: branch\nrules:\n  - {table: account, office_column: branch_id}\n";
+
+    @Test
+    void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(@TempDir Path directory) throws IOException {
+        Path current = Launcher.fromSystemProperty().script();
+        Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), buildRelease());
+        Database source = PostgresServer.getShared().createDatabase();
+        source.execute(SCHEMA);
+        try (LocalCluster cluster =
+                LocalCluster.create(new Launcher(script).withJavaOption("-XX:TieredStopAtLevel=1"), source)) {
+            List<TcpProxy> proxies = startOffices(cluster);
+            List<OfficeProcess> offices = cluster.getOffices();
+            for (OfficeProcess office : offices) {
+                office.getDatabase().execute("ALTER TABLE account ADD note text");
+                office.getDatabase().execute("UPDATE account SET note = 'Local' WHERE id < 3");
+                office.getDatabase().execute("CREATE UNIQUE INDEX local_name ON account (name)");
+            }
+            source.execute("UPDATE account SET name = 'Account ' || (id - 3), balance = 7.10 WHERE id BETWEEN 3 AND 5");
+            cluster.waitForOffices(offices);
+            offices.getLast().kill();
+            cluster.getRelays().forEach(NodeProcess::stop);
+            source.execute("UPDATE account SET branch_id = 1 + branch_id % 3 WHERE id BETWEEN 30 AND 38");
+            long previousByteCount = countBytes(proxies);
+
+            Files.delete(script);
+            Files.createSymbolicLink(script, current);
+            cluster.installRules(RULES);
+            source.execute("UPDATE account SET balance = 9.50 WHERE id < 3");
+            cluster.getRelays().forEach(NodeProcess::start);
+            Awaitility.await()
+                    .atMost(ClusterFixture.TIMEOUT)
+                    .until(() -> offices.getFirst().readLog().contains("protocol version"));
+            assertThat(offices.getFirst().getDatabase().queryLong("SELECT count(*) FROM account"))
+                    .isEqualTo(1000);
+            assertThat(cluster.findUnexpectedExits()).isEmpty();
+            offices.forEach(NodeProcess::restart);
+            cluster.waitForOffices(offices);
+
+            checkOffices(cluster);
+            assertThat(countBytes(proxies) - previousByteCount).isLessThan(SLICE_BYTES / 2);
+        }
+    }
+
+    private static List<TcpProxy> startOffices(LocalCluster cluster) {
+        cluster.installRules(RULES);
+        cluster.createAllTokens();
+        List<TcpProxy> proxies = Stream.generate(
+                        () -> cluster.startProxy(cluster.startRelay().getPort()))
+                .limit(2)
+                .toList();
+        List<String> addresses = proxies.stream().map(TcpProxy::getAddress).toList();
+        for (String id : List.of("1", "2", "3")) {
+            cluster.startOffice(
+                    id,
+                    cluster.createOfficeDatabase(id, id.equals("2") ? DatabaseKind.POSTGRESQL : DatabaseKind.SQLITE),
+                    addresses);
+        }
+        cluster.waitForOffices(cluster.getOffices());
+        return proxies;
+    }
+
+    private static void checkOffices(LocalCluster cluster) {
+        for (OfficeProcess office : cluster.getOffices()) {
+            Database database = office.getDatabase();
+            assertThat(database.queryRows("SELECT state FROM _slicerelay_exception"))
+                    .containsExactly("PARKED");
+            assertThat(database.queryRows("SELECT note FROM account WHERE balance = 9.5 AND balance < 10"))
+                    .containsExactly("Local");
+            database.execute("DROP INDEX local_name");
+        }
+        cluster.runCommand("parked", "retry").requireSuccess();
+        SliceOracle oracle = new SliceOracle(cluster.getSource(), RULES);
+        for (OfficeProcess office : cluster.getOffices()) {
+            Awaitility.await()
+                    .atMost(ClusterFixture.TIMEOUT)
+                    .until(() -> office.getDatabase().queryLong("SELECT count(*) FROM _slicerelay_exception") == 0);
+            assertThat(oracle.findDifferences(office)).isEmpty();
+        }
+        cluster.runCommand("verify").requireSuccess();
+    }
+
+    private static long countBytes(List<TcpProxy> proxies) {
+        return proxies.stream().mapToLong(TcpProxy::getDownstreamByteCount).sum();
+    }
+
+    /** Returns the release's launcher, or skips the test if the checkout lacks its history. */
+    private static Path buildRelease() throws IOException {
+        CommandResult checkout = CommandResult.run(
+                List.of("sh", "-c", "git cat-file -e $0 && git rev-parse --show-toplevel", RELEASED_COMMIT));
+        Assumptions.assumeTrue(checkout.exitStatus() == 0, "git cannot read commit " + RELEASED_COMMIT);
+        Path root = Path.of(checkout.stdout().strip());
+        Path release = root.resolve("target").resolve("release-" + RELEASED_COMMIT);
+        Path launcher = release.resolve("bin").resolve("slicerelay");
+        if (Files.notExists(launcher)) {
+            Files.createDirectories(release);
+            CommandResult.run(List.of(
+                            "sh",
+                            "-c",
+                            "git -C \"$0\" archive \"$1\" | tar -x -C \"$2\"",
+                            root.toString(),
+                            RELEASED_COMMIT,
+                            release.toString()))
+                    .requireSuccess();
+        }
+        new Launcher(launcher).runCommand(List.of("--version")).requireSuccess();
+        return launcher;
+    }
+}
