@@ -27,15 +27,17 @@ class RetryTest extends OfficeTestBase {
         deliverRows(30_000, id -> "+price|" + id + "|-2|1.25");
         office.deliverChanges("~product|7|c7|Free|null");
         office.retryExceptions();
-        office.deliverChanges("~price|15000|-2|2.25");
-        office.retryExceptions();
-        office.deliverChanges("~product|7|c7|Renamed|null");
+        for (int round = 0; round < 5; round++) {
+            office.deliverChanges("~price|" + round * 7000 + "|-2|2.25");
+            office.retryExceptions();
+            office.deliverChanges("~product|7|c7|Free" + round + "|null");
+        }
         office.executeSql("DROP INDEX product_name");
         office.dropRefusal("product", "INSERT");
         office.retryExceptions();
 
         assertThat(office.listExceptions()).isEmpty();
-        assertThat(office.queryRows("SELECT id FROM price WHERE amount = 2.25")).containsExactly("15000");
+        assertThat(office.queryRows("SELECT id FROM price WHERE amount = 2.25 ORDER BY id")).containsExactly("0", "7000", "14000", "21000", "28000");
     }
 
     @Test
