@@ -43,6 +43,9 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 ## Office
 
 - [Applying deliveries, and isolating refused rows](office-apply.md)
+- [Saving the local values of removed rows](local-values.md)
+- [Local triggers that write replicated values](trigger-guards.md)
+- [Unique values that move, and retries of many conflicts](unique-conflicts.md)
 - [Numeric, money and other types at offices](value-types.md)
 - [SQLite's deferred check on a self-reference](sqlite-self-references.md)
 - [Making the SQLite office fast](office-speed.md)

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to an office database, with everything in which SQLite and PostgreSQL differ. Not thread-safe. */
@@ -90,6 +91,9 @@ public interface Dialect extends AutoCloseable {
 
     /** Starts a write transaction. If {@code suspendForeignKeys}, the database need not enforce foreign keys in it. */
     void beginTransaction(boolean suspendForeignKeys) throws SQLException;
+
+    /** Keeps other connections from writing or locking rows of {@code tables} during the transaction. Readers continue. */
+    default void excludeWriters(List<Table> tables) throws SQLException {}
 
     /** Announces that the next transaction inserts many rows and migrates no table. It affects only speed. */
     default void prepareLoad() throws SQLException {}

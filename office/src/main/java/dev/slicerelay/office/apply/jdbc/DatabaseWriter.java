@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class DatabaseWriter implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseWriter.class);
+    private static final String DEADLOCK_DETECTED = "40P01";
 
     private final Dialect dialect;
     private final StateTables stateTables;
@@ -161,7 +163,20 @@ final class DatabaseWriter implements AutoCloseable {
         return retryPass.hasMoreSteps();
     }
 
+    /** A long transaction would meet another deadlock on every attempt, so it is repeated under table locks. */
     private void runWork(TransactionWork work, ApplyMode firstMode) throws SQLException {
+        try {
+            runAttempts(work, firstMode, List.of());
+        } catch (SQLException e) {
+            if (!usable || !DEADLOCK_DETECTED.equals(e.getSQLState())) {
+                throw e;
+            }
+            LOG.info("Repeating a transaction with table locks, after a deadlock with a local transaction");
+            runAttempts(work, firstMode, work.previous().schema().tables());
+        }
+    }
+
+    private void runAttempts(TransactionWork work, ApplyMode firstMode, List<Table> lockedTables) throws SQLException {
         // A migration may rebuild a table by dropping it, which would cascade.
         boolean migrating = storedSchema != null && !storedSchema.equals(work.schema());
         ApplyMode mode = firstMode;
@@ -173,6 +188,7 @@ final class DatabaseWriter implements AutoCloseable {
                     dialect.prepareLoad();
                 }
                 dialect.beginTransaction(migrating || mode == ApplyMode.BULK || mode == ApplyMode.SCANNED);
+                dialect.excludeWriters(lockedTables);
                 if (mode == ApplyMode.SCANNED) {
                     dialect.scanForOrphansAtCommit();
                 }

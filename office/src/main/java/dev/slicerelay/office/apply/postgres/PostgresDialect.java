@@ -174,6 +174,11 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
+    public void excludeWriters(List<Table> tables) throws SQLException {
+        TableLocks.lockTables(session, tables.stream().map(this::getTableName).toList(), "EXCLUSIVE");
+    }
+
+    @Override
     public void deferForeignKeys() {
         // beginTransaction has deferred them.
     }

@@ -10,7 +10,7 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Takes the ACCESS EXCLUSIVE locks of a migration without a deadlock, in which PostgreSQL may abort the reader.
+ * Takes table locks, such as those of a migration, without a deadlock, in which PostgreSQL may abort the reader.
  *
  * <p>An attempt waits for its first table while it holds no other. Each later wait ends before a deadlock check, and the
  * next attempt starts with that table. Readers that overlap continuously can defeat every attempt. After {@link
@@ -24,8 +24,12 @@ final class TableLocks {
 
     private TableLocks() {}
 
-    /** Skips the tables of other roles, whose DDL fails with a specific error. */
     static void lockTables(SqlSession session, Collection<TableName> tables) throws SQLException {
+        lockTables(session, tables, "ACCESS EXCLUSIVE");
+    }
+
+    /** Skips the tables of other roles, whose DDL fails with a specific error. */
+    static void lockTables(SqlSession session, Collection<TableName> tables, String mode) throws SQLException {
         List<TableName> order = new ArrayList<>();
         for (TableName table : tables) {
             if (session.hasRows(
@@ -37,7 +41,7 @@ final class TableLocks {
         }
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (!order.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            int failedIndex = tryLockTables(session, order);
+            int failedIndex = tryLockTables(session, order, " IN " + mode + " MODE");
             if (failedIndex < 0) {
                 return;
             }
@@ -46,15 +50,16 @@ final class TableLocks {
     }
 
     /** Locks all of {@code tables} and returns -1, or locks none and returns the index of one that is in use. */
-    private static int tryLockTables(SqlSession session, List<TableName> tables) throws SQLException {
+    private static int tryLockTables(SqlSession session, List<TableName> tables, String modeClause)
+            throws SQLException {
         String timeout = session.queryList("SHOW lock_timeout", result -> result.getString(1))
                 .getFirst();
-        session.executeSql("SAVEPOINT _slicerelay; LOCK " + tables.getFirst().toSql());
+        session.executeSql("SAVEPOINT _slicerelay; LOCK " + tables.getFirst().toSql() + modeClause);
         for (int index = 1; index < tables.size(); index++) {
             String table = tables.get(index).toSql();
             session.queryList(LIMIT_LOCK_WAIT, _ -> true, table);
             try {
-                session.executeSql("LOCK " + table);
+                session.executeSql("LOCK " + table + modeClause);
             } catch (SQLException e) {
                 if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                     throw e;

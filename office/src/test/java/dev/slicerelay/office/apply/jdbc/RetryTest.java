@@ -37,7 +37,8 @@ class RetryTest extends OfficeTestBase {
         office.retryExceptions();
 
         assertThat(office.listExceptions()).isEmpty();
-        assertThat(office.queryRows("SELECT id FROM price WHERE amount = 2.25 ORDER BY id")).containsExactly("0", "7000", "14000", "21000", "28000");
+        assertThat(office.queryRows("SELECT id FROM price WHERE amount = 2.25 ORDER BY id"))
+                .containsExactly("0", "7000", "14000", "21000", "28000");
     }
 
     @Test
