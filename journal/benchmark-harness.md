@@ -36,3 +36,15 @@ Each machine runs one fixed role from its own command line. Roles exchange only 
 ## Writing 30 million records
 
 The first version updated 1,000 consecutive prices per transaction. That fills whole pages, so PostgreSQL could not use heap-only updates, and two runs that included `offline-office` exceeded the 32-core machine's time limit. Scattering each transaction's rows took 4.3 s instead of 11.5 s, and 63 MB of WAL instead of 176 MB, in a test of 450,000 updates without capture (one run, shared machine). The scenario now writes about 130,000 records a second on 8 cores.
+
+## The floor is deleted
+
+The floor was the limit of SQL statements, not of the hardware, and a target tied to it hid a factor of five. Commit 0a2237c has its code. Two measures replace it: the stages of each move, and the spool probe.
+
+The probe must run the measured build's own office code, because builds differ in their protocol. The harness therefore reads a running office's command line, and starts it again with the probe as its main class. The probe leaves the office's database unchanged, so the real office catches up afterwards and the run is still verified.
+
+## Local writers
+
+A writer is a thread of the harness with its own connection, so it locks as another process does, without 1,500 more JVMs.
+
+The first `fleet` run of 0a2237c with writers had no result. Two minutes after the reassignment scenario began, its first move had not finished. One office machine had 13.2 GB of WAL beside 11.1 GB of databases, and its 24 GB disk was full. The least loaded machine had 3.7 GB of WAL. Offices that did not gain the list had large WALs too. The read snapshots of audits are the suspected cause; that was not checked.

@@ -1,9 +1,7 @@
 package dev.slicerelay.benchmark;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.Options;
-import dev.slicerelay.benchmark.deploy.Profile;
 import dev.slicerelay.benchmark.scenario.Scenarios;
 import dev.slicerelay.finvale.Dataset;
 import java.io.IOException;
@@ -73,8 +71,9 @@ public final class Benchmark implements Callable<Integer> {
     }
 
     private Run createRun() {
-        if (options.getProfile() == Profile.FLEET && fleet == null) {
-            throw new CommandLine.ParameterException(spec.commandLine(), "the profile fleet requires --role");
+        if (options.getProfile().requiresSeveralMachines() && fleet == null) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine(), "the profile " + options.getProfile() + " requires --role");
         }
         try {
             validateOptions();
@@ -103,20 +102,7 @@ public final class Benchmark implements Callable<Integer> {
         String json = options.getLocations().writeResult(result);
         PrintWriter output = spec.commandLine().getOut();
         output.println(json);
-        JsonNode reassignment = result.path("scenarios").path(Scenarios.MAIN_SCENARIO);
-        if (!reassignment.isMissingNode()) {
-            int clientCount = result.path("checksumOnlyOfficeCount").asInt();
-            JsonNode seconds = reassignment.path("seconds");
-            reassignment
-                    .findPath("floors")
-                    .valueStream()
-                    .mapToDouble(floor -> floor.path("seconds").asDouble())
-                    .min()
-                    .ifPresent(floor -> output.println("office floor: " + floor + " s"));
-            output.println("reassignment time: " + seconds.path("median") + " s (median; " + seconds.path("min")
-                    + " to " + seconds.path("max")
-                    + (clientCount == 0 ? ")" : "; " + clientCount + " offices are checksum-only clients)"));
-        }
+        Summary.formatLines(result).forEach(output::println);
         output.flush();
     }
 }

@@ -1,7 +1,7 @@
 package dev.slicerelay.benchmark;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.slicerelay.benchmark.deploy.OfficeControl;
+import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.deploy.OfficeHost;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
@@ -12,9 +12,11 @@ import dev.slicerelay.benchmark.measure.ClockOffset;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
+import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ import picocli.CommandLine.Option;
 final class Fleet {
     private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
     private static final String SOURCE_RECORD = "source";
+    private static final String INSTALLATION_RECORD = "installation";
 
     private enum Role {
         SOURCE,
@@ -37,11 +40,14 @@ final class Fleet {
         LOAD
     }
 
-    /** Published by the role load, and acknowledged by each office machine. */
-    record OfficeStep(OfficeControl.Action action, List<Integer> offices) {}
+    /** Published by the role load, and acknowledged by each relay and office machine. */
+    record Step(NodeControl.Action action, List<Integer> offices) {}
 
-    /** Published once the source is generated and initialized. */
-    record PreparedSource(String scale, long postmasterPid, List<String> tokens, ObjectNode setup) {}
+    /** Published once the source is generated. */
+    record GeneratedSource(String scale, long postmasterPid, double generateSeconds) {}
+
+    /** Published by the role load once capture is installed. */
+    record Installation(List<String> tokens, double initSeconds) {}
 
     @Option(
             names = "--role",
@@ -66,10 +72,14 @@ final class Fleet {
 
     @Option(
             names = "--office-machines",
-            required = true,
             paramLabel = "N",
-            description = "The number of machines with the role offices.")
+            description = "The number of machines with the role offices. Default: 8, or 40 for large-fleet.")
     private int officeMachineCount;
+
+    @Option(
+            names = "--fresh",
+            description = "Reinstalls capture, and deletes the relays' and offices' data of earlier runs.")
+    private boolean startsFresh;
 
     @Option(names = "--index", paramLabel = "N", description = "This machine's index within its role, from 0.")
     private int index;
@@ -83,6 +93,9 @@ final class Fleet {
 
     /** Returns the result in the role load, and nothing in the others. */
     Optional<ObjectNode> runRole(Run run) throws Exception {
+        if (officeMachineCount == 0) {
+            officeMachineCount = run.options().getProfile().getOfficeMachineCount();
+        }
         int machineCount = role == Role.RELAY ? relayAddresses.size() : officeMachineCount;
         if (index < 0 || index >= machineCount) {
             throw new IllegalArgumentException("--index " + index + " must be from 0 to " + (machineCount - 1));
@@ -93,7 +106,7 @@ final class Fleet {
             return Optional.empty();
         }
         LOG.info("Waiting for the source at {}", sourceAddress);
-        PreparedSource source = records.awaitRecords(SOURCE_RECORD, 1, PreparedSource.class, qualifyName("failure"))
+        GeneratedSource source = records.awaitRecords(SOURCE_RECORD, 1, GeneratedSource.class, qualifyName("failure"))
                 .getFirst();
         if (records.countRecords(qualifyName("end")) > 0
                 || !source.scale().equals(run.dataset().getScale().toString())) {
@@ -105,11 +118,16 @@ final class Fleet {
             if (role == Role.LOAD) {
                 return Optional.of(runLoad(run, records, source, product, monitor));
             }
+            if (startsFresh) {
+                FileTrees.deleteTree(getNodeDirectory(run.options()));
+            }
+            Installation installation = awaitRecords(records, INSTALLATION_RECORD, 1, Installation.class)
+                    .getFirst();
             records.addRecord(
                     qualifyName("report"),
                     role == Role.RELAY
                             ? runRelay(run.options(), records, product, monitor)
-                            : runOffices(run, records, source, product, monitor));
+                            : runOffices(run, records, installation, product, monitor));
             return Optional.empty();
         } catch (Exception e) {
             records.addRecord(qualifyName("failure"), role + " " + index + ": " + e);
@@ -119,18 +137,16 @@ final class Fleet {
 
     private void runSource(Run run, FleetRecords records) throws Exception {
         try (SourceHost host =
-                        new SourceHost(run.options(), Map.of("listen_addresses", "*", "port", getPort(sourceAddress)));
-                Product product = new Product(run.options(), host.getDatabase())) {
-            ObjectNode setup = host.prepareSource(run.dataset(), product);
+                new SourceHost(run.options(), Map.of("listen_addresses", "*", "port", getPort(sourceAddress)))) {
+            double generateSeconds = Figures.measureSeconds(() -> host.generateRows(run.dataset()));
             host.getServer().createDatabase(FleetRecords.DATABASE_NAME);
             records.createTable();
             records.addRecord(
                     SOURCE_RECORD,
-                    new PreparedSource(
+                    new GeneratedSource(
                             run.dataset().getScale().toString(),
                             host.getServer().getPid(),
-                            host.createTokens(run.dataset(), product),
-                            setup));
+                            generateSeconds));
             LOG.info("The source is ready, and runs until this process is stopped");
             Thread.currentThread().join();
         }
@@ -141,24 +157,56 @@ final class Fleet {
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         String address = relayAddresses.get(index);
         RelayHost relay = new RelayHost(
-                product,
-                monitor,
-                "0.0.0.0:" + getPort(address),
-                options.getDataDirectory().resolve("relay-" + (index + 1)),
-                "--advertise",
-                address);
+                product, monitor, "0.0.0.0:" + getPort(address), getNodeDirectory(options), "--advertise", address);
         records.addRecord(qualifyName("relay-start"), Figures.measureSeconds(relay::startRelay));
-        FileTrees.writeText(
-                options.getOutputDirectory().resolve("relay.pid"),
-                relay.getProcess().getPid() + "\n");
+        writePidFile(options, relay);
+        followSteps(records, step -> {
+            if (step.action() == NodeControl.Action.RESTART_RELAYS) {
+                relay.restartRelay(product.getSource());
+                writePidFile(options, relay);
+            }
+        });
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         relay.getProcess().stop();
         return MachineReport.createReport(
                 monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())), product.readWarnings());
     }
 
+    private static void writePidFile(Options options, RelayHost relay) {
+        FileTrees.writeText(
+                options.getOutputDirectory().resolve("relay.pid"),
+                relay.getProcess().getPid() + "\n");
+    }
+
+    private Path getNodeDirectory(Options options) {
+        return options.getDataDirectory().resolve((role == Role.RELAY ? "relay-" : "offices-") + (index + 1));
+    }
+
+    /** Executes and acknowledges each step, until the run ends. */
+    private void followSteps(FleetRecords records, Parallel.Action<Step> executor) throws Exception {
+        for (int stepIndex = 0;
+                records.awaitEither(qualifyName("step-" + stepIndex), qualifyName("end"), qualifyName("failure"));
+                stepIndex++) {
+            executor.accept(
+                    awaitRecords(records, "step-" + stepIndex, 1, Step.class).getFirst());
+            records.addRecord(qualifyName("step-complete-" + stepIndex), index);
+        }
+    }
+
+    /** Returns the installation of the previous run, or a new one for the first run and with {@code --fresh}. */
+    private Installation prepareInstallation(Run run, FleetRecords records, Product product) throws Exception {
+        if (startsFresh
+                || records.readRecords(INSTALLATION_RECORD, Installation.class).isEmpty()) {
+            records.deleteRecords(INSTALLATION_RECORD);
+            SourceHost.resetDatabase(run.dataset(), product.getSource());
+            double initSeconds = product.installCapture();
+            records.addRecord(INSTALLATION_RECORD, new Installation(product.createTokens(run.dataset()), initSeconds));
+        }
+        return records.readRecords(INSTALLATION_RECORD, Installation.class).getFirst();
+    }
+
     private MachineReport runOffices(
-            Run run, FleetRecords records, PreparedSource source, Product product, UsageMonitor monitor)
+            Run run, FleetRecords records, Installation installation, Product product, UsageMonitor monitor)
             throws Exception {
         List<Integer> offices = run.options().getRunningOffices().stream()
                 .filter(office -> office / run.options().getOfficeStride() % officeMachineCount == index)
@@ -166,30 +214,27 @@ final class Fleet {
         awaitRecords(records, "relay-start", relayAddresses.size(), Double.class);
         ClockOffset offset = ClockOffset.measureOffset(product.getSource());
         try (OfficeHost host = new OfficeHost(
-                run.options(), product, monitor, run.options().getDataDirectory(), offices, source.tokens())) {
+                run.options(), product, monitor, getNodeDirectory(run.options()), offices, installation.tokens())) {
             LOG.info("Starting {} offices", offices.size());
             host.startOffices(offices, relayAddresses);
-            for (int stepIndex = 0;
-                    records.awaitEither(qualifyName("step-" + stepIndex), qualifyName("end"), qualifyName("failure"));
-                    stepIndex++) {
-                OfficeStep step = awaitRecords(records, "step-" + stepIndex, 1, OfficeStep.class)
-                        .getFirst();
-                host.applyAction(step.action(), step.offices(), relayAddresses);
-                records.addRecord(qualifyName("step-complete-" + stepIndex), index);
-            }
+            followSteps(records, step -> host.applyAction(step.action(), step.offices(), relayAddresses));
             RunEnd end = awaitRecords(records, "end", 1, RunEnd.class).getFirst();
-            MachineReport report = host.finishRun(
-                    run.dataset(), end, monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())));
+            MachineReport report =
+                    host.finishRun(end, monitor, offset.mergeBounds(ClockOffset.measureOffset(product.getSource())));
             records.addRecord(qualifyName("offices-stopped"), index);
             return report;
         }
     }
 
     private ObjectNode runLoad(
-            Run run, FleetRecords records, PreparedSource source, Product product, UsageMonitor monitor)
+            Run run, FleetRecords records, GeneratedSource source, Product product, UsageMonitor monitor)
             throws Exception {
         Run.monitorSourceMachine(monitor, source.postmasterPid());
-        ObjectNode setup = source.setup();
+        Installation installation = prepareInstallation(run, records, product);
+        records.addRecord(qualifyName(INSTALLATION_RECORD), installation);
+        ObjectNode setup = Figures.createObject()
+                .put("generateSeconds", source.generateSeconds())
+                .put("initSeconds", installation.initSeconds());
         setup.putPOJO("relayStartSeconds", awaitRecords(records, "relay-start", relayAddresses.size(), Double.class));
         LOG.info("Waiting for {} offices", run.options().getRunningOffices().size());
         setup.put(
@@ -197,12 +242,13 @@ final class Fleet {
                 Figures.measureSeconds(
                         () -> product.waitForOffices(run.options().getRunningOffices())));
         AtomicInteger stepCount = new AtomicInteger();
-        OfficeControl officeControl = (action, offices) -> {
+        NodeControl nodeControl = (action, offices) -> {
             int stepIndex = stepCount.getAndIncrement();
-            records.addRecord(qualifyName("step-" + stepIndex), new OfficeStep(action, offices));
-            awaitRecords(records, "step-complete-" + stepIndex, officeMachineCount, Integer.class);
+            records.addRecord(qualifyName("step-" + stepIndex), new Step(action, offices));
+            awaitRecords(
+                    records, "step-complete-" + stepIndex, relayAddresses.size() + officeMachineCount, Integer.class);
         };
-        return run.runScenarios(product, officeControl, setup, end -> {
+        return run.runScenarios(product, nodeControl, setup, end -> {
             records.addRecord(qualifyName("end"), end);
             LOG.info("Waiting for the machines to verify their offices and report");
             List<MachineReport> reports = new ArrayList<>(

@@ -40,6 +40,13 @@ record FleetRecords(Database database) {
         }
     }
 
+    void deleteRecords(String name) throws SQLException {
+        try (Connection connection = database.connect()) {
+            Queries.queryRows(
+                    connection, "DELETE FROM record WHERE name = ? RETURNING name", row -> row.getString(1), name);
+        }
+    }
+
     /** Returns 0 also while the source is not reachable or not set up. */
     int countRecords(String name) {
         try (Connection connection = database.connect()) {
@@ -79,7 +86,7 @@ record FleetRecords(Database database) {
         }
     }
 
-    private <T> List<T> readRecords(String name, Class<T> type) throws SQLException, IOException {
+    <T> List<T> readRecords(String name, Class<T> type) throws SQLException, IOException {
         try (Connection connection = database.connect()) {
             List<T> values = new ArrayList<>();
             for (byte[] body : Queries.queryRows(

@@ -2,13 +2,14 @@ package dev.slicerelay.benchmark;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
-import dev.slicerelay.benchmark.deploy.OfficeControl;
+import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
 import dev.slicerelay.benchmark.deploy.RunEnd;
 import dev.slicerelay.benchmark.deploy.SourceHost;
 import dev.slicerelay.benchmark.measure.ClockOffset;
 import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.benchmark.measure.Interval;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.Observations;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
@@ -17,6 +18,7 @@ import dev.slicerelay.benchmark.scenario.Scenarios;
 import dev.slicerelay.benchmark.scenario.Workload;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.testkit.TemporaryDirectory;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +56,8 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
             try (LocalDeployment deployment = new LocalDeployment(
                     options, dataset, product, source, monitor, directory.path(), officeDirectory.path())) {
                 setup.setAll(deployment.startNodes());
-                ReportCollector collector = end ->
-                        List.of(deployment.getOfficeHost().finishRun(dataset, end, monitor, ClockOffset.SAME_MACHINE));
+                ReportCollector collector =
+                        end -> List.of(deployment.getOfficeHost().finishRun(end, monitor, ClockOffset.SAME_MACHINE));
                 return runScenarios(product, deployment, setup, collector);
             }
         }
@@ -73,24 +75,27 @@ record Run(Options options, Dataset dataset, List<String> scenarioNames) {
         monitor.addRole("harness", () -> LongStream.of(ProcessHandle.current().pid()));
     }
 
-    ObjectNode runScenarios(Product product, OfficeControl officeControl, ObjectNode setup, ReportCollector collector)
+    ObjectNode runScenarios(Product product, NodeControl nodeControl, ObjectNode setup, ReportCollector collector)
             throws Exception {
-        try (Workload workload = new Workload(options, dataset, product, officeControl)) {
+        try (Workload workload = new Workload(options, dataset, product, nodeControl)) {
             Map<String, Scenario.Evaluation> evaluations = new LinkedHashMap<>();
             for (String name : scenarioNames) {
                 workload.drainDeliveries();
+                if (options.hasLocalWriters()) {
+                    nodeControl.applyAction(NodeControl.Action.START_WRITER, options.getProcessOffices());
+                }
                 LOG.info("Running scenario {}", name);
-                evaluations.put(name, Scenarios.findScenario(name).runScenario(workload));
+                int repetitionCount = Collections.frequency(scenarioNames.subList(0, evaluations.size()), name);
+                evaluations.put(
+                        repetitionCount == 0 ? name : name + "#" + (repetitionCount + 1),
+                        Scenarios.findScenario(name).runScenario(workload));
             }
             workload.drainDeliveries();
-            int floorListId = scenarioNames.contains(Scenarios.MAIN_SCENARIO)
-                    ? dataset.getMoves().getLast().list().id()
-                    : 0;
-            List<MachineReport> machines =
-                    collector.collectReports(new RunEnd(workload.chooseOfficesToVerify(), floorListId));
+            List<MachineReport> machines = collector.collectReports(new RunEnd(workload.chooseOfficesToVerify()));
             Observations observations =
                     new Observations(workload.getRecording(), options.getRunningOffices(), machines);
             ObjectNode result = describeRun(machines).set("setup", setup);
+            result.set("localWrites", observations.describeLocalWrites(Interval.since(0)));
             for (Map.Entry<String, Scenario.Evaluation> scenario : evaluations.entrySet()) {
                 result.withObjectProperty("scenarios")
                         .set(scenario.getKey(), scenario.getValue().computeFigures(observations));

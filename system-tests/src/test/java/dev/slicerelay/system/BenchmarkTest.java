@@ -39,7 +39,37 @@ class BenchmarkTest {
         JsonNode lastMove = result.at("/scenarios/reassignment/moves/1");
         assertThat(lastMove.at("/gainers/rowWriteCount").asLong()).isGreaterThan(8 * 3000);
         assertThat(lastMove.at("/losers/rowWriteCount").asLong()).isGreaterThan(2 * 3000);
-        assertThat(lastMove.at("/floors/reindexing/rowWriteCount").asLong()).isGreaterThan(10 * 3000);
+        assertThat(output.toString()).containsPattern("gainers, median/last s: first message [0-9.]+/[0-9.]+;");
+    }
+
+    @Test
+    void officesWithLocalChangesAreVerifiedAfterRestartsProbesAndBulkChanges() throws IOException {
+        int exitStatus = Benchmark.createCommandLine()
+                .setOut(new PrintWriter(new StringWriter()))
+                .execute(
+                        "smoke",
+                        "--relays=1",
+                        "--offices=4",
+                        "--gainers=2",
+                        "--losers=1",
+                        "--moves=1",
+                        "--seconds=1",
+                        "--rate=200",
+                        "--local-writers",
+                        "--scenarios=local-indexes,local-trigger,restart,spooled-reassignment,undone-move,bulk-update",
+                        "--output-dir=" + outputDirectory);
+
+        assertThat(exitStatus).isZero();
+        JsonNode result = new ObjectMapper()
+                .readTree(outputDirectory.resolve("result.json").toFile());
+        assertThat(result.get("verifiedOfficeCount").asInt()).isEqualTo(4);
+        assertThat(result.at("/localWrites/count").asLong()).isPositive();
+        assertThat(result.at("/scenarios/spooled-reassignment/moves/0/gainers/rowWriteCount")
+                        .asLong())
+                .isGreaterThan(2 * 3000);
+        assertThat(result.at("/scenarios/undone-move/uninvolvedSeconds").asDouble())
+                .isPositive();
+        assertThat(result.at("/scenarios/bulk-update/rowCount").asInt()).isEqualTo(30_000);
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The relays and offices of a run on one machine. */
-public final class LocalDeployment implements OfficeControl, AutoCloseable {
+public final class LocalDeployment implements NodeControl, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalDeployment.class);
     private static final Duration SLOW_LINK_ONE_WAY_DELAY = Duration.ofMillis(20);
 
@@ -52,8 +52,7 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
                         "127.0.0.1:" + Ports.allocatePort(),
                         relayDirectory.resolve("relay-" + number)))
                 .toList();
-        officeHost = new OfficeHost(
-                options, product, monitor, officeDirectory, offices, sourceHost.createTokens(dataset, product));
+        officeHost = new OfficeHost(options, product, monitor, officeDirectory, offices, product.createTokens(dataset));
     }
 
     public Product getProduct() {
@@ -86,8 +85,23 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
     }
 
     @Override
-    public void applyAction(OfficeControl.Action action, List<Integer> targetOffices) throws Exception {
-        officeHost.applyAction(action, targetOffices, getRelayAddresses());
+    public void applyAction(NodeControl.Action action, List<Integer> targetOffices) throws Exception {
+        if (action == NodeControl.Action.RESTART_RELAYS) {
+            restartRelays(product.getSource());
+        } else {
+            officeHost.applyAction(action, targetOffices, getRelayAddresses());
+        }
+    }
+
+    /** Restarts the relays behind a proxy that adds {@code roundTrip} to their connections to the source. */
+    public void delaySource(Duration roundTrip) throws Exception {
+        TcpProxy proxy = startProxy(sourceHost.getServer().getPort());
+        proxy.setDelay(roundTrip.dividedBy(2));
+        restartRelays(proxy.routeDatabase(product.getSource()));
+    }
+
+    private void restartRelays(Database sourceRoute) throws Exception {
+        Parallel.forEach(relays, relays.size(), relay -> relay.restartRelay(sourceRoute));
     }
 
     /** Starts offices on loopback if {@code megabitsPerSecond} is 0, and otherwise each on its own slow link. */
@@ -119,8 +133,7 @@ public final class LocalDeployment implements OfficeControl, AutoCloseable {
     private void restartWithRoutes(RelayHost relay, Database sourceRoute, List<String> relayAddresses)
             throws Exception {
         officeHost.stopOffices(processOffices);
-        relay.getProcess().stop();
-        relay.startRelay(sourceRoute);
+        relay.restartRelay(sourceRoute);
         officeHost.startOffices(processOffices, relayAddresses);
     }
 

@@ -2,25 +2,30 @@ package dev.slicerelay.benchmark.deploy;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.benchmark.floor.OfficeFloor;
 import dev.slicerelay.benchmark.measure.ClockOffset;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
+import dev.slicerelay.benchmark.measure.LocalWrite;
 import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.UsageMonitor;
 import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.finvale.Parallel;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
+import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.PostgresServer;
+import dev.slicerelay.testkit.Queries;
 import dev.slicerelay.testkit.oracle.SliceOracle;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +39,9 @@ public final class OfficeHost implements AutoCloseable {
     private final Product product;
     private final Path directory;
     private final List<Integer> offices;
-    private final Map<Integer, OfficeProcess> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
+    private final Map<Integer, LocalWriter> writers = new ConcurrentHashMap<>();
+    private final Queue<LocalWrite> localWrites = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Database> postgresDatabases = new HashMap<>();
     private final Map<Integer, ChecksumClient> checksumClients = new ConcurrentHashMap<>();
 
@@ -91,11 +98,11 @@ public final class OfficeHost implements AutoCloseable {
     }
 
     public void stopOffices(List<Integer> stoppedOffices) throws Exception {
-        List<OfficeProcess> running = stoppedOffices.stream()
+        List<NodeProcess> running = stoppedOffices.stream()
                 .map(processes::remove)
                 .filter(Objects::nonNull)
                 .toList();
-        Parallel.forEach(running, 4 * Parallel.CORE_COUNT, OfficeProcess::stop);
+        Parallel.forEach(running, 4 * Parallel.CORE_COUNT, NodeProcess::stop);
     }
 
     /** Gives each office a database on {@code server} instead of a SQLite file. Call it before the offices start. */
@@ -116,7 +123,7 @@ public final class OfficeHost implements AutoCloseable {
     }
 
     /** Applies {@code action} to those of {@code candidates} that are on this machine. */
-    public void applyAction(OfficeControl.Action action, List<Integer> candidates, List<String> relayAddresses)
+    public void applyAction(NodeControl.Action action, List<Integer> candidates, List<String> relayAddresses)
             throws Exception {
         List<Integer> localOffices =
                 candidates.stream().filter(offices::contains).toList();
@@ -126,46 +133,75 @@ public final class OfficeHost implements AutoCloseable {
             case BACK_UP_DATABASE -> backUpDatabases(localOffices);
             case RESTORE_DATABASE -> restoreDatabases(localOffices);
             case DELETE_DATABASE -> deleteDatabases(localOffices);
+            case START_WRITER -> forEachProcess(localOffices, this::startWriter);
+            case ADD_LOCAL_INDEXES -> executeScript(localOffices, "local-indexes.sql");
+            case ADD_LOCAL_TRIGGER -> executeScript(localOffices, "local-trigger.sql");
+            case REPLACE_WITH_PROBE ->
+                forEachProcess(
+                        localOffices,
+                        office -> processes.put(
+                                office,
+                                product.replaceMainClass(requireNonNull(processes.get(office)), SpoolProbe.class)));
+            case RESTART_RELAYS -> {}
         }
     }
 
-    private void deleteDatabases(List<Integer> stoppedOffices) {
+    private void forEachProcess(List<Integer> candidates, Parallel.Action<Integer> action) throws Exception {
+        Parallel.forEach(candidates.stream().filter(processes::containsKey).toList(), Parallel.CORE_COUNT, action);
+    }
+
+    private void executeScript(List<Integer> candidates, String resourceName) throws Exception {
+        String sql = Queries.loadResource(OfficeHost.class, resourceName);
+        forEachProcess(candidates, office -> getDatabase(office).execute(sql));
+    }
+
+    private void startWriter(int office) throws SQLException {
+        if (!writers.containsKey(office)) {
+            writers.put(office, new LocalWriter(getDatabase(office), localWrites::add));
+        }
+    }
+
+    private void stopWriters(List<Integer> candidates) throws Exception {
+        List<LocalWriter> running = candidates.stream()
+                .map(writers::remove)
+                .filter(Objects::nonNull)
+                .toList();
+        Parallel.forEach(running, Parallel.CORE_COUNT, LocalWriter::close);
+    }
+
+    private void deleteDatabases(List<Integer> stoppedOffices) throws Exception {
+        stopWriters(stoppedOffices);
         stoppedOffices.forEach(office -> FileTrees.deleteTree(resolveFile(office, "database")));
     }
 
-    private void backUpDatabases(List<Integer> stoppedOffices) {
+    private void backUpDatabases(List<Integer> stoppedOffices) throws Exception {
+        stopWriters(stoppedOffices);
         stoppedOffices.forEach(
                 office -> FileTrees.copyTree(resolveFile(office, "database"), resolveFile(office, "backup")));
     }
 
-    private void restoreDatabases(List<Integer> stoppedOffices) {
+    private void restoreDatabases(List<Integer> stoppedOffices) throws Exception {
+        stopWriters(stoppedOffices);
         stoppedOffices.forEach(
                 office -> FileTrees.copyTree(resolveFile(office, "backup"), resolveFile(office, "database")));
         FileTrees.syncFileSystems();
     }
 
-    /** Stops the offices, verifies them and measures the floor. Throws if an office differs from its slice. */
-    public MachineReport finishRun(Dataset dataset, RunEnd end, UsageMonitor monitor, ClockOffset offset)
-            throws Exception {
+    /** Stops the offices and verifies them. Throws if an office differs from its slice. */
+    public MachineReport finishRun(RunEnd end, UsageMonitor monitor, ClockOffset offset) throws Exception {
         product.requireLiveNodes();
-        Map<Integer, Path> files = processes.keySet().stream()
-                .collect(Collectors.toMap(
-                        office -> office, office -> Path.of(getDatabase(office).getTarget())));
+        stopWriters(offices);
         stopOffices(offices);
         close();
         List<Integer> verifiedOffices =
                 offices.stream().filter(end.officesToVerify()::contains).toList();
         LOG.info("Verifying {} offices", verifiedOffices.size());
         List<Long> rowCounts = Parallel.map(verifiedOffices, Parallel.CORE_COUNT, this::verifyOffice);
-        List<MachineReport.Floor> floors = List.of();
-        if (end.floorListId() != 0 && !options.getFloorVariants().isEmpty()) {
-            LOG.info("Measuring the office floor");
-            floors = OfficeFloor.measureFloors(
-                    dataset.getMoves().get(end.floorListId() - 1), files, options.getFloorVariants());
-        }
-
+        List<LocalWrite> writes = localWrites.stream()
+                .map(write -> write.addClockOffset(offset.estimateMicros()))
+                .toList();
         return MachineReport.createReport(monitor, offset, product.readWarnings())
-                .withOffices(readDeliveryLogs(offset), rowCounts, floors);
+                .withOffices(readDeliveryLogs(offset), rowCounts, writes);
     }
 
     /** Returns the office's row count. */
@@ -185,6 +221,7 @@ public final class OfficeHost implements AutoCloseable {
 
     @Override
     public void close() throws Exception {
+        stopWriters(offices);
         Parallel.forEach(checksumClients.values(), checksumClients.size(), ChecksumClient::close);
     }
 }

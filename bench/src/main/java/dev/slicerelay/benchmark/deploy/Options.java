@@ -2,7 +2,6 @@ package dev.slicerelay.benchmark.deploy;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.slicerelay.benchmark.floor.FloorVariant;
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Scale;
 import dev.slicerelay.testkit.Launcher;
@@ -100,16 +99,14 @@ public final class Options {
             description = "Random office databases to compare with SQL. Default: ${DEFAULT-VALUE}.")
     private int verifiedOfficeCount;
 
-    @Option(
-            names = "--floors",
-            paramLabel = "VARIANT",
-            split = ",",
-            defaultValue = "reindexing",
-            description = "The floors to measure: bare, reindexing, constrained. Default: ${DEFAULT-VALUE}.")
-    private List<FloorVariant> floorVariants;
-
-    @Option(names = "--no-floor", description = "Skips the office floor.")
+    @Option(names = "--no-floor", hidden = true, description = "Has no effect.")
+    @SuppressWarnings("UnusedVariable")
     private boolean skipsFloor;
+
+    @Option(
+            names = "--local-writers",
+            description = "Commits to a local table at each office every 2 s, with a busy timeout of 5 s.")
+    private boolean hasLocalWriters;
 
     @Option(
             names = "--offline-offices",
@@ -215,8 +212,8 @@ public final class Options {
         return verifiedOfficeCount;
     }
 
-    List<FloorVariant> getFloorVariants() {
-        return skipsFloor ? List.of() : floorVariants;
+    public boolean hasLocalWriters() {
+        return hasLocalWriters;
     }
 
     public int getOfflineOfficeCount() {

@@ -1,13 +1,18 @@
 package dev.slicerelay.benchmark.deploy;
 
+import dev.slicerelay.benchmark.measure.Figures;
+import dev.slicerelay.finvale.Dataset;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.NodeProcess;
 import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.TemporaryDirectory;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -42,6 +47,27 @@ public final class Product implements AutoCloseable {
         return getLauncher()
                 .runCommand(Stream.concat(Stream.of(arguments), Stream.of("--source", source.getTarget()))
                         .toList());
+    }
+
+    /** Runs {@code init} with Finvale's rules, and returns its duration in seconds. */
+    public double installCapture() throws Exception {
+        Path rulesFile = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), Dataset.readRules());
+        // The launcher builds its checkout on first use.
+        getLauncher().runCommand(List.of("--help")).requireSuccess();
+        return Figures.measureSeconds(
+                () -> runCommand("init", "--rules", rulesFile.toString()).requireSuccess());
+    }
+
+    /** Returns the token of each office, in office order. */
+    public List<String> createTokens(Dataset dataset) {
+        try (TemporaryDirectory parent = TemporaryDirectory.create("tokens")) {
+            Path directory = parent.path().resolve("tokens");
+            runCommand("token", "create", "--all", "--output-dir", directory.toString())
+                    .requireSuccess();
+            return dataset.getOffices().stream()
+                    .map(office -> FileTrees.readText(directory.resolve(office + ".token")))
+                    .toList();
+        }
     }
 
     /** Waits until {@code offices} have applied everything committed so far, and throws if a node exits meanwhile. */
@@ -85,6 +111,21 @@ public final class Product implements AutoCloseable {
         nodes.add(node);
         node.start();
         return node;
+    }
+
+    /** Stops {@code node}, and starts {@code mainClass} with its JVM, options, class path and arguments. */
+    NodeProcess replaceMainClass(NodeProcess node, Class<?> mainClass) {
+        ProcessHandle.Info process =
+                ProcessHandle.of(node.getPid()).orElseThrow().info();
+        List<String> arguments = new ArrayList<>(List.of(process.arguments().orElseThrow()));
+        int classPathIndex = arguments.indexOf("-cp") + 1;
+        arguments.set(
+                classPathIndex,
+                arguments.get(classPathIndex) + File.pathSeparator + System.getProperty("java.class.path"));
+        arguments.set(classPathIndex + 1, mainClass.getName());
+        node.stop();
+        return startNode(new NodeProcess(
+                node.getName(), new Launcher(Path.of(process.command().orElseThrow())), arguments, getLogDirectory()));
     }
 
     void requireLiveNodes() {

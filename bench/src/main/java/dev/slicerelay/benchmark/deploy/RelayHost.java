@@ -56,7 +56,13 @@ public final class RelayHost {
         startRelay(product.getSource());
     }
 
-    void startRelay(Database sourceRoute) {
+    /** Stops the relay, starts it with {@code sourceRoute} as its source, and waits until it is ready. */
+    public void restartRelay(Database sourceRoute) {
+        getProcess().stop();
+        startRelay(sourceRoute);
+    }
+
+    private void startRelay(Database sourceRoute) {
         process = product.startNode(new RelayProcess(
                 product.getLauncher(), sourceRoute, address, dataDirectory, product.getLogDirectory(), arguments));
         Polling.waitUntil("relay " + address + " is ready", Product.TIMEOUT, this::isReady);

@@ -42,7 +42,7 @@ public final class SourceHost implements AutoCloseable {
         settings.put(
                 "max_connections",
                 Integer.toString(400 + options.createLoadSettings(1).clientCount()));
-        settings.put("max_wal_size", "6GB");
+        settings.put("max_wal_size", options.getProfile().getMaxWalSize());
         settings.put("checkpoint_timeout", "30min");
         settings.putAll(options.getPostgresSettings());
         storage = options.getStorage();
@@ -68,7 +68,7 @@ public final class SourceHost implements AutoCloseable {
             createDatabase(dataset);
             FileTrees.writeText(scaleFile, scale);
         } else if (FileTrees.readText(scaleFile).equals(scale)) {
-            resetDatabase(dataset);
+            resetDatabase(dataset, database);
         } else {
             throw new IllegalArgumentException(
                     "--source-dir holds " + FileTrees.readText(scaleFile) + ", but this run needs " + scale);
@@ -76,7 +76,7 @@ public final class SourceHost implements AutoCloseable {
     }
 
     /** Removes the capture that an earlier run installed, possibly with another version, and undoes its move. */
-    private void resetDatabase(Dataset dataset) throws SQLException {
+    public static void resetDatabase(Dataset dataset, Database database) throws SQLException {
         LOG.info("Reusing {} generated rows", dataset.getTotalRowCount());
         database.execute("DROP SCHEMA IF EXISTS slicerelay CASCADE");
         try (Connection connection = database.connect()) {
@@ -121,24 +121,7 @@ public final class SourceHost implements AutoCloseable {
     public ObjectNode prepareSource(Dataset dataset, Product product) throws Exception {
         ObjectNode times =
                 Figures.createObject().put("generateSeconds", Figures.measureSeconds(() -> generateRows(dataset)));
-        Path rulesFile = FileTrees.writeText(server.getLogFile().resolveSibling("rules.yaml"), Dataset.readRules());
-        // The launcher builds its checkout on first use.
-        product.getLauncher().runCommand(List.of("--help")).requireSuccess();
-        return times.put(
-                "initSeconds",
-                Figures.measureSeconds(() -> product.runCommand("init", "--rules", rulesFile.toString())
-                        .requireSuccess()));
-    }
-
-    /** Returns the token of each office, in office order. */
-    public List<String> createTokens(Dataset dataset, Product product) {
-        Path directory = server.getLogFile().resolveSibling("tokens");
-        FileTrees.deleteTree(directory);
-        product.runCommand("token", "create", "--all", "--output-dir", directory.toString())
-                .requireSuccess();
-        return dataset.getOffices().stream()
-                .map(office -> FileTrees.readText(directory.resolve(office + ".token")))
-                .toList();
+        return times.put("initSeconds", product.installCapture());
     }
 
     public static LongStream streamServerPids(long postmasterPid) {

@@ -7,12 +7,23 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The deliveries that one office has committed, in order. */
 public record DeliveryLog(List<Entry> entries) {
-    /** One line of the file that {@code office --delivery-log} writes. */
+    /**
+     * One line of the file that {@code office --delivery-log} writes.
+     *
+     * @param receivedMicros when the last chunk arrived, or null if the log has no sixth column
+     */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record Entry(long horizon, long commitMicros, long rowCount, long byteCount, long beginMicros) {}
+    public record Entry(
+            long horizon,
+            long commitMicros,
+            long rowCount,
+            long byteCount,
+            long beginMicros,
+            @Nullable Long receivedMicros) {}
 
     /** Reads the complete lines of {@code file}, and adds {@code clockOffsetMicros} to their times. */
     public static DeliveryLog readFile(Path file, long clockOffsetMicros) {
@@ -23,7 +34,12 @@ public record DeliveryLog(List<Entry> entries) {
                         .mapToLong(Long::parseLong)
                         .toArray())
                 .map(fields -> new Entry(
-                        fields[0], fields[1] + clockOffsetMicros, fields[2], fields[3], fields[4] + clockOffsetMicros))
+                        fields[0],
+                        fields[1] + clockOffsetMicros,
+                        fields[2],
+                        fields[3],
+                        fields[4] + clockOffsetMicros,
+                        fields.length > 5 ? fields[5] + clockOffsetMicros : null))
                 .toList());
     }
 

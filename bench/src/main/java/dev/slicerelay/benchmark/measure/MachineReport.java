@@ -19,11 +19,7 @@ public record MachineReport(
         List<String> warnings,
         Map<Integer, DeliveryLog> deliveries,
         List<Long> verifiedRowCounts,
-        List<Floor> floors) {
-    /** The time that bare JDBC loops need for the row writes of one move in this machine's offices. */
-    public record Floor(
-            int listId, String variant, Interval interval, long rowWriteCount, List<Integer> newProductCounts) {}
-
+        List<LocalWrite> localWrites) {
     public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
         String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";
         return new MachineReport(
@@ -41,7 +37,7 @@ public record MachineReport(
     }
 
     public MachineReport withOffices(
-            Map<Integer, DeliveryLog> deliveryLogs, List<Long> rowCounts, List<Floor> measuredFloors) {
-        return new MachineReport(hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, measuredFloors);
+            Map<Integer, DeliveryLog> deliveryLogs, List<Long> rowCounts, List<LocalWrite> writes) {
+        return new MachineReport(hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, writes);
     }
 }

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Joins the committed transactions of a run with the reports of its machines. */
 public final class Observations {
@@ -35,8 +34,37 @@ public final class Observations {
         return recording;
     }
 
-    public Stream<MachineReport.Floor> streamFloors() {
-        return machines.stream().flatMap(machine -> machine.floors().stream());
+    /** Describes the local writes that began in {@code interval}. */
+    public ObjectNode describeLocalWrites(Interval interval) {
+        List<LocalWrite> writes = machines.stream()
+                .flatMap(machine -> machine.localWrites().stream())
+                .filter(write -> interval.contains(write.startMicros()))
+                .toList();
+        return Figures.createObject()
+                .put("count", writes.size())
+                .put("failedCount", writes.stream().filter(LocalWrite::failed).count())
+                .put(
+                        "longestWaitSeconds",
+                        Figures.toSeconds(writes.stream()
+                                .mapToLong(LocalWrite::waitMicros)
+                                .max()
+                                .orElse(0)))
+                .put(
+                        "longestWriteSeconds",
+                        Figures.toSeconds(writes.stream()
+                                .mapToLong(LocalWrite::durationMicros)
+                                .max()
+                                .orElse(0)));
+    }
+
+    /** Returns those of {@code offices} that ran, in one list for each machine that had any. */
+    public List<List<Integer>> groupByMachine(List<Integer> offices) {
+        return machines.stream()
+                .map(machine -> offices.stream()
+                        .filter(machine.deliveries()::containsKey)
+                        .toList())
+                .filter(group -> !group.isEmpty())
+                .toList();
     }
 
     public DeliveryLog getDeliveryLog(int office) {

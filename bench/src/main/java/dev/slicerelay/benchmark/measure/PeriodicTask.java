@@ -1,19 +1,26 @@
 package dev.slicerelay.benchmark.measure;
 
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Runs a step once a second on its own thread. */
+/** Runs a step repeatedly on its own thread. */
 public final class PeriodicTask implements AutoCloseable {
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private final Future<?> future;
 
+    /** Runs {@code step} now and then once a second. */
     public PeriodicTask(Figures.Step step) {
-        future = executor.scheduleWithFixedDelay(() -> runStep(step), 0, 1, TimeUnit.SECONDS);
+        this(step, Duration.ZERO, Duration.ofSeconds(1));
+    }
+
+    public PeriodicTask(Figures.Step step, Duration initialDelay, Duration delay) {
+        future = executor.scheduleWithFixedDelay(
+                () -> runStep(step), initialDelay.toMillis(), delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private static void runStep(Figures.Step step) {

@@ -58,7 +58,7 @@ final class OriginMonitor implements AutoCloseable {
     private synchronized void recordProgress(int office, long lsn, long micros) {
         List<DeliveryLog.Entry> entries = entriesByOffice.computeIfAbsent(office, _ -> new ArrayList<>());
         if (entries.isEmpty() || entries.getLast().horizon() < lsn) {
-            entries.add(new DeliveryLog.Entry(lsn, micros, 0, 0, micros));
+            entries.add(new DeliveryLog.Entry(lsn, micros, 0, 0, micros, null));
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.slicerelay.benchmark.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.slicerelay.benchmark.deploy.OfficeControl;
-import dev.slicerelay.benchmark.deploy.OfficeControl.Action;
+import dev.slicerelay.benchmark.deploy.NodeControl;
+import dev.slicerelay.benchmark.deploy.NodeControl.Action;
 import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
@@ -19,7 +19,7 @@ final class CatchUpScenarios {
 
     /** Offices miss 30 million updates of 2 million of their prices, and one gained and one lost list. */
     static Scenario.Evaluation runOfflineOffice(Workload workload) throws Exception {
-        OfficeControl control = workload.getOfficeControl();
+        NodeControl control = workload.getNodeControl();
         List<Integer> allOffices = workload.getOptions().getRunningOffices();
         List<Integer> offlineOffices =
                 allOffices.subList(0, workload.getOptions().getOfflineOfficeCount());
@@ -69,7 +69,7 @@ final class CatchUpScenarios {
 
     /** An office with more than 12 million rows in its slice starts with no database. */
     static Scenario.Evaluation runSnapshot(Workload workload) throws Exception {
-        OfficeControl control = workload.getOfficeControl();
+        NodeControl control = workload.getNodeControl();
         List<Integer> offices = workload.getOptions().getRunningOffices().subList(1, 2);
         workload.verifyRandomOffices(offices, 1);
         control.applyAction(Action.STOP, offices);
@@ -80,14 +80,10 @@ final class CatchUpScenarios {
 
     private static Scenario.Evaluation timeStart(Workload workload, List<Integer> offices, double megabitsPerSecond)
             throws Exception {
-        Commit lastMissed = workload.commitTransaction(Transaction.createBroadcast());
-        workload.getProduct()
-                .waitForOffices(workload.getOptions().getRunningOffices().stream()
-                        .filter(office -> !offices.contains(office))
-                        .toList());
+        Commit lastMissed = workload.drainDeliveriesExcept(offices);
         long startMicros = Transaction.readClockMicros();
         if (megabitsPerSecond == 0) {
-            workload.getOfficeControl().applyAction(Action.START, offices);
+            workload.getNodeControl().applyAction(Action.START, offices);
         } else {
             workload.getDeployment().startOffices(offices, megabitsPerSecond);
         }

@@ -1,6 +1,7 @@
 package dev.slicerelay.benchmark.scenario;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
 import dev.slicerelay.benchmark.measure.LagPlot;
@@ -11,6 +12,7 @@ import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +23,7 @@ final class LoadScenarios {
     private static final int LONG_TRANSACTION_INTERVAL_COUNT = 20;
 
     private static final int HOT_PRODUCT_UPDATE_COUNT = 10;
+    private static final Duration SOURCE_ROUND_TRIP = Duration.ofMillis(80);
 
     private LoadScenarios() {}
 
@@ -30,6 +33,15 @@ final class LoadScenarios {
 
     static Scenario.Evaluation runSingleRowTransactions(Workload workload) throws Exception {
         return runLoad(workload, 1, "single-row");
+    }
+
+    static Scenario.Evaluation runWithSourceLatency(Workload workload) throws Exception {
+        workload.getDeployment().delaySource(SOURCE_ROUND_TRIP);
+        workload.drainDeliveries();
+        Scenario.Evaluation evaluation = runLoad(workload, Workload.MAXIMUM_TRANSACTION_ROW_COUNT, "source-latency");
+        workload.drainDeliveries();
+        workload.getNodeControl().applyAction(NodeControl.Action.RESTART_RELAYS, List.of());
+        return evaluation;
     }
 
     private static Scenario.Evaluation runLoad(Workload workload, int maximumRowCount, String plotName)
@@ -140,6 +152,7 @@ final class LoadScenarios {
         ObjectNode figures = Figures.createObject();
         figures.set("lag", observations.measureLag(interval, _ -> true).toJson());
         figures.set("traffic", observations.describeTraffic(interval));
+        figures.set("localWrites", observations.describeLocalWrites(interval));
         return figures.set("usage", observations.describeUsage(interval));
     }
 }

@@ -5,17 +5,15 @@ import dev.slicerelay.benchmark.measure.DeliveryLog;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
 import dev.slicerelay.benchmark.measure.LagPlot;
-import dev.slicerelay.benchmark.measure.MachineReport;
 import dev.slicerelay.benchmark.measure.Observations;
 import dev.slicerelay.finvale.Move;
 import dev.slicerelay.finvale.PeakLoad;
 import dev.slicerelay.finvale.Transaction;
 import dev.slicerelay.finvale.Transaction.Commit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /** The main number: the time from a move's commit until the last involved office has durably applied it, at peak load. */
 final class ReassignmentScenario {
@@ -27,6 +25,10 @@ final class ReassignmentScenario {
             evaluations.add(
                     runMove(workload, move, "reassignment-" + move.list().id(), () -> {}));
         }
+        return combineMoves(evaluations);
+    }
+
+    static Scenario.Evaluation combineMoves(List<Scenario.Evaluation> evaluations) {
         return observations -> {
             List<ObjectNode> moves = new ArrayList<>();
             for (Scenario.Evaluation evaluation : evaluations) {
@@ -70,7 +72,7 @@ final class ReassignmentScenario {
         }
     }
 
-    private static ObjectNode describeMove(Observations observations, Move move, Commit commit) {
+    static ObjectNode describeMove(Observations observations, Move move, Commit commit) {
         Interval interval = observations.findPropagation(commit, commit.offices());
         long horizonMicros = observations.getRecording().findHorizon(commit).createdMicros();
         ObjectNode figures = Figures.createObject()
@@ -88,12 +90,12 @@ final class ReassignmentScenario {
                         .toJson());
         figures.set("traffic", observations.describeTraffic(interval));
         figures.set("usage", observations.describeUsage(interval));
-        observations
-                .streamFloors()
-                .filter(floor -> floor.listId() == move.list().id())
-                .collect(Collectors.groupingBy(MachineReport.Floor::variant))
-                .forEach((variant, floors) -> figures.withObjectProperty("floors")
-                        .set(variant, describeFloor(observations, floors, interval)));
+        figures.set("localWrites", observations.describeLocalWrites(interval));
+        observations.groupByMachine(commit.offices()).stream()
+                .mapToDouble(
+                        offices -> observations.findPropagation(commit, offices).toSeconds())
+                .sorted()
+                .forEach(figures.putArray("machineSeconds")::add);
         return figures;
     }
 
@@ -111,6 +113,12 @@ final class ReassignmentScenario {
                                 .mapToLong(DeliveryLog.Entry::byteCount)
                                 .sum());
         stages.set("beginSeconds", summarizeMicros(deliveries, entry -> entry.beginMicros() - originMicros));
+        stages.set(
+                "receivedSeconds",
+                Figures.summarizeValues(deliveries.stream()
+                        .map(DeliveryLog.Entry::receivedMicros)
+                        .filter(Objects::nonNull)
+                        .mapToDouble(micros -> Figures.toSeconds(micros - originMicros))));
         stages.set("applySeconds", summarizeMicros(deliveries, entry -> entry.commitMicros() - entry.beginMicros()));
         return stages.set("durableSeconds", summarizeMicros(deliveries, entry -> entry.commitMicros() - originMicros));
     }
@@ -118,29 +126,5 @@ final class ReassignmentScenario {
     private static ObjectNode summarizeMicros(
             List<DeliveryLog.Entry> deliveries, ToLongFunction<DeliveryLog.Entry> micros) {
         return Figures.summarizeValues(deliveries.stream().mapToLong(micros).mapToDouble(Figures::toSeconds));
-    }
-
-    /** Machines measure their floors independently, so the slowest one is the floor of all. */
-    private static ObjectNode describeFloor(
-            Observations observations, List<MachineReport.Floor> floors, Interval move) {
-        Interval slowest = floors.stream()
-                .map(MachineReport.Floor::interval)
-                .max(Comparator.comparingDouble(Interval::toSeconds))
-                .orElseThrow();
-        double seconds = slowest.toSeconds();
-        return Figures.createObject()
-                .put("seconds", seconds)
-                .put("ratio", Figures.roundValue(move.toSeconds() / seconds))
-                .put(
-                        "rowWriteCount",
-                        floors.stream()
-                                .mapToLong(MachineReport.Floor::rowWriteCount)
-                                .sum())
-                .<ObjectNode>set("usage", observations.describeUsage(slowest))
-                .set(
-                        "newProductsPerGainer",
-                        Figures.summarizeValues(floors.stream()
-                                .flatMap(floor -> floor.newProductCounts().stream())
-                                .mapToDouble(Integer::doubleValue)));
     }
 }

@@ -10,6 +10,15 @@ public final class Scenarios implements Iterable<String> {
 
     private static final Map<String, Scenario> BY_NAME = new TreeMap<>(Map.ofEntries(
             Map.entry(MAIN_SCENARIO, ReassignmentScenario::runMoves),
+            Map.entry("spooled-reassignment", OfficeScenarios::runSpooledMoves),
+            Map.entry("restart", OfficeScenarios::restartNodes),
+            Map.entry("local-indexes", OfficeScenarios::addLocalIndexes),
+            Map.entry("local-trigger", OfficeScenarios::addLocalTrigger),
+            Map.entry("undone-move", BulkScenarios::runUndoneMove),
+            Map.entry("separate-assignments", BulkScenarios::runSeparateAssignments),
+            Map.entry("many-lists", BulkScenarios::runManyLists),
+            Map.entry("bulk-update", BulkScenarios::runBulkUpdate),
+            Map.entry("source-latency", LoadScenarios::runWithSourceLatency),
             Map.entry("peak", LoadScenarios::runPeak),
             Map.entry("single-row", LoadScenarios::runSingleRowTransactions),
             Map.entry("long-transaction", LoadScenarios::runLongTransaction),

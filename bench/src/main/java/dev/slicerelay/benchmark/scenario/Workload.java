@@ -1,7 +1,7 @@
 package dev.slicerelay.benchmark.scenario;
 
 import dev.slicerelay.benchmark.deploy.LocalDeployment;
-import dev.slicerelay.benchmark.deploy.OfficeControl;
+import dev.slicerelay.benchmark.deploy.NodeControl;
 import dev.slicerelay.benchmark.deploy.Options;
 import dev.slicerelay.benchmark.deploy.Product;
 import dev.slicerelay.benchmark.measure.HorizonLog;
@@ -43,19 +43,19 @@ public final class Workload implements AutoCloseable {
     private final Dataset dataset;
     private final Product product;
 
-    private final OfficeControl officeControl;
+    private final NodeControl nodeControl;
     private final TransactionMix mix;
     private final HorizonLog horizons;
     private final Recording recording;
     private final PeriodicTask horizonReader;
     private final Set<Integer> officesToVerify = new TreeSet<>();
 
-    /** {@code officeControl} is a {@link LocalDeployment} if all nodes run on this machine. */
-    public Workload(Options options, Dataset dataset, Product product, OfficeControl officeControl) {
+    /** {@code nodeControl} is a {@link LocalDeployment} if all nodes run on this machine. */
+    public Workload(Options options, Dataset dataset, Product product, NodeControl nodeControl) {
         this.options = options;
         this.dataset = dataset;
         this.product = product;
-        this.officeControl = officeControl;
+        this.nodeControl = nodeControl;
         mix = new TransactionMix(dataset, product.getSource());
         horizons = new HorizonLog(product.getSource());
         recording = new Recording(dataset, horizons::findHorizon);
@@ -68,8 +68,14 @@ public final class Workload implements AutoCloseable {
 
     /** Commits a broadcast, and returns it once every office has logged it and with it all earlier transactions. */
     public Commit drainDeliveries() throws SQLException {
+        return drainDeliveriesExcept(List.of());
+    }
+
+    Commit drainDeliveriesExcept(List<Integer> stoppedOffices) throws SQLException {
         Commit broadcast = commitTransaction(Transaction.createBroadcast());
-        product.waitForOffices(options.getRunningOffices());
+        product.waitForOffices(options.getRunningOffices().stream()
+                .filter(office -> !stoppedOffices.contains(office))
+                .toList());
         horizons.readNewHorizons();
         return broadcast;
     }
@@ -119,12 +125,12 @@ public final class Workload implements AutoCloseable {
         return product;
     }
 
-    OfficeControl getOfficeControl() {
-        return officeControl;
+    NodeControl getNodeControl() {
+        return nodeControl;
     }
 
     LocalDeployment getDeployment() {
-        if (!(officeControl instanceof LocalDeployment deployment)) {
+        if (!(nodeControl instanceof LocalDeployment deployment)) {
             throw new IllegalArgumentException("relay scenarios and --links other than 0 run only on one machine");
         }
         return deployment;

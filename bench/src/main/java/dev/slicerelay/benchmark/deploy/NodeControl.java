@@ -1,0 +1,27 @@
+package dev.slicerelay.benchmark.deploy;
+
+import java.util.List;
+
+/** Acts on relays, offices and office databases, on whichever machines they are. */
+@FunctionalInterface
+public interface NodeControl {
+    /** The offices must be stopped to back up, restore or delete their databases. */
+    enum Action {
+        START,
+        STOP,
+        BACK_UP_DATABASE,
+        RESTORE_DATABASE,
+        DELETE_DATABASE,
+        /** Starts a local writer at each office process that has none. */
+        START_WRITER,
+        ADD_LOCAL_INDEXES,
+        ADD_LOCAL_TRIGGER,
+        /** Replaces running office processes with {@link SpoolProbe} processes, until they are stopped. */
+        REPLACE_WITH_PROBE,
+        /** Stops and starts every relay. It ignores the list of offices. */
+        RESTART_RELAYS
+    }
+
+    /** Returns when {@code action} is complete for all of {@code offices}. */
+    void applyAction(Action action, List<Integer> offices) throws Exception;
+}

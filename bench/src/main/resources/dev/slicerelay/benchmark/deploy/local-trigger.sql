@@ -1,0 +1,7 @@
+BEGIN IMMEDIATE;
+CREATE TABLE local_new_price (price_id INTEGER PRIMARY KEY);
+CREATE TRIGGER local_record_price AFTER INSERT ON price
+BEGIN
+    INSERT INTO local_new_price VALUES (new.id) ON CONFLICT DO NOTHING;
+END;
+COMMIT;
