@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
  * of the list, compilation fails.
  */
 final class ExclusionResolver {
+    /** The binding key of the columns that include_columns omits. No column has this name. */
+    private static final String OMITTED_COLUMNS_KEY = "";
+
     private final NameResolver resolver;
     private final Identities identities;
     private final ExcludedColumns excluded = new ExcludedColumns();
@@ -94,19 +97,42 @@ final class ExclusionResolver {
         Set<SourceColumn> included = exclusion.columns().stream()
                 .flatMap(name -> resolver.resolveUnlessDropped(exclusion.table(), name).stream())
                 .collect(Collectors.toSet());
+        Name tableName = exclusion.table();
+        BoundExclusion binding = BoundExclusion.createEmpty();
+        List<TableColumn> targets = new ArrayList<>();
         table.columns().stream()
                 .filter(column -> !included.contains(column))
-                .forEach(column ->
-                        excluded.addColumn(table, column.id(), exclusion.table().line(), "add it to include_columns"));
+                .forEach(column -> targets.add(new TableColumn(table, column)));
+        for (TableColumn target : listTargets(findPreviousExclusion(tableName, OMITTED_COLUMNS_KEY))) {
+            boolean isOfReplacedTable = target.table().id() != table.id();
+            if (isOfReplacedTable && resolver.followsBindings()) {
+                targets.add(target);
+            } else if (isOfReplacedTable) {
+                formerExclusions.add(new FormerExclusion(tableName, tableName, target, binding));
+            }
+        }
+        for (TableColumn target : targets) {
+            excluded.addColumn(target.table(), target.column().id(), tableName.line(), "add it to include_columns");
+            addAttribute(binding, target);
+        }
+        resolver.getCurrentBinding(tableName).exclusions().put(OMITTED_COLUMNS_KEY, binding);
+    }
+
+    private Optional<BoundExclusion> findPreviousExclusion(Name tableName, String key) {
+        return resolver.findPreviousBinding(tableName)
+                .map(binding -> binding.exclusions().get(key));
+    }
+
+    private List<TableColumn> listTargets(Optional<BoundExclusion> exclusion) {
+        return exclusion.stream()
+                .flatMap(present -> present.attributes().stream())
+                .flatMap(attribute -> identities.findColumn(attribute).stream())
+                .toList();
     }
 
     private void excludeColumn(Name tableName, SourceTable table, Name name) {
-        Optional<BoundExclusion> previous = resolver.findPreviousBinding(tableName)
-                .map(binding -> binding.exclusions().get(name.text()));
-        List<TableColumn> previousTargets = previous.stream()
-                .flatMap(exclusion -> exclusion.attributes().stream())
-                .flatMap(attribute -> identities.findColumn(attribute).stream())
-                .toList();
+        Optional<BoundExclusion> previous = findPreviousExclusion(tableName, name.text());
+        List<TableColumn> previousTargets = listTargets(previous);
         BoundExclusion binding = BoundExclusion.createEmpty();
         Set<TableColumn> targets = new LinkedHashSet<>();
         if (resolver.followsBindings()

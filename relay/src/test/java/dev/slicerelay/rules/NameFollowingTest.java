@@ -232,6 +232,19 @@ final class NameFollowingTest {
     }
 
     @Test
+    void initRefusesToSendOmittedColumnsOfReplacedTable() throws SQLException {
+        applyMigration("ALTER TABLE price ADD edited_by int REFERENCES staff");
+        runInit(RULES + "  staff: {include_columns: [id]}\n");
+        fixture.executeScript(
+                "ALTER TABLE staff RENAME TO staff_old; CREATE TABLE staff (LIKE staff_old INCLUDING ALL)");
+
+        assertThatThrownBy(() -> runInit(rules)).hasMessageContaining("renamed to staff_old");
+
+        runInit(rules + "  staff_old: {include_columns: [id]}");
+        assertThat(getColumnNames("staff_old")).containsExactly("id");
+    }
+
+    @Test
     void doesNotFollowKeyOnExcludedColumn() throws SQLException {
         runInit(RULES + "  price: {exclude_columns: [product_id]}");
         assertThat(getTableNames()).containsExactly("price");
