@@ -97,11 +97,20 @@ public final class SliceQuery implements AutoCloseable {
 
     private void createRowIdTables() throws SQLException {
         // Each statement runs once, so JIT compilation would cost more than it saves.
-        StringBuilder script = new StringBuilder("SET LOCAL jit = off; SET LOCAL work_mem = '64MB';");
+        Sql.executeScript(connection, "SET LOCAL jit = off; SET LOCAL work_mem = '64MB'");
+        StringBuilder script = new StringBuilder();
         for (int table = 0; table < rowCounts.length; table++) {
-            script.append("CREATE TABLE " + prefix + table + " (batch_offset bigint, relation oid, row_id tid);");
+            script.append("CREATE TABLE " + prefix + table
+                    + " (batch_offset bigint, relation pg_catalog.oid, row_id pg_catalog.tid);");
         }
-        Sql.executeScript(connection, script.toString());
+        executeDdl(script.toString());
+    }
+
+    /** Users' event triggers may depend on the database's search path, so {@code script} must qualify its names. */
+    private void executeDdl(String script) throws SQLException {
+        Sql.executeScript(
+                connection,
+                "SET LOCAL search_path TO DEFAULT; " + script + "; SET LOCAL search_path = pg_catalog, pg_temp");
     }
 
     private void applyRules(String officeId) throws SQLException {
@@ -179,10 +188,8 @@ public final class SliceQuery implements AutoCloseable {
     /** Keeps an iteration of a deep recursion from scanning all rows found so far. */
     private void createIndexes(List<Integer> tables) throws SQLException {
         for (int table : tables) {
-            Sql.executeScript(
-                    connection,
-                    "CREATE INDEX ON " + prefix + table + " (batch_offset); CREATE INDEX ON " + prefix + table
-                            + " (row_id)");
+            executeDdl("CREATE INDEX ON " + prefix + table + " (batch_offset); CREATE INDEX ON " + prefix + table
+                    + " (row_id)");
         }
     }
 

@@ -44,10 +44,7 @@ class SourceDdlTest {
 
     @Test
     void eventTriggerWithUnqualifiedTableSeesTriggerChangesButNoRotation() {
-        owner.execute("CREATE TABLE ddl_log (tag text)");
-        superuser.execute("""
-                CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ddl_log VALUES (tg_tag); END';
-                CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()""");
+        createEventTrigger();
         source.runInit().requireSuccess();
         cluster.startRelay("--journal-retention", "4s");
         String triggerName = listCustomerTriggers().getFirst();
@@ -72,6 +69,20 @@ class SourceDdlTest {
         owner.execute("ALTER TABLE ddl_log DROP CONSTRAINT keeps_schemas");
         OwnedSource.runCommand(owner, "uninstall").requireSuccess();
         assertNotInstalled();
+    }
+
+    @Test
+    void planAndVerifyWorkUnderEventTriggerWithUnqualifiedTable() {
+        // The cycle makes both commands index a temporary table.
+        owner.execute("ALTER TABLE customer ADD referrer_id integer REFERENCES customer");
+        createEventTrigger();
+        fixture.installRules(OwnedSource.RULES);
+        OwnedSource.runWithRules(owner, "plan").requireSuccess();
+
+        cluster.startRelay();
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+        OwnedSource.runCommand(owner, "verify").requireSuccess();
     }
 
     @Test
@@ -116,6 +127,13 @@ class SourceDdlTest {
                 () -> listCustomerTriggers().equals(List.of("slicerelay_capture_2")));
         owner.execute("UPDATE customer SET name = 'changed'");
         fixture.awaitExactSlices();
+    }
+
+    private void createEventTrigger() {
+        owner.execute("CREATE TABLE ddl_log (tag text)");
+        superuser.execute("""
+                CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO ddl_log VALUES (tg_tag); END';
+                CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()""");
     }
 
     /** Runs the statements that a dump has for the trigger {@code name}. */
