@@ -4,6 +4,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.model.SessionProbe;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

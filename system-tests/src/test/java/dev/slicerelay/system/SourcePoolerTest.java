@@ -1,7 +1,10 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
@@ -46,11 +49,23 @@ class SourcePoolerTest {
     }
 
     @Test
+    void officeRefusesTransactionMode() {
+        try (PgBouncer pooler = PgBouncer.start(source, directory, "pool_mode = transaction")) {
+            assertThatThrownBy(() -> OfficeDatabases.open(pooler.access().jdbcUrl(), "1", "source")
+                            .close())
+                    .isInstanceOf(ConfigurationException.class)
+                    .hasMessageContaining("session mode");
+            assertSessionsUnchanged(pooler);
+        }
+    }
+
+    @Test
     void sessionModeServesAllCommands() {
         try (PgBouncer pooler = PgBouncer.start(source, directory, "pool_mode = session")) {
             OwnedSource.runWithRules(pooler.access(), "init").requireSuccess();
             assertThat(OwnedSource.runWithRules(pooler.access(), "plan").requireSuccess())
                     .contains("customer");
+            OfficeDatabases.open(pooler.access().jdbcUrl(), "1", "source").close();
             assertSessionsUnchanged(pooler);
         }
     }

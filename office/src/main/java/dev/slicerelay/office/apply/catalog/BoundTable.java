@@ -70,7 +70,7 @@ public final class BoundTable {
     private final List<ChildLink> childLinks = new ArrayList<>();
     private final Set<Operation> directOperations = EnumSet.allOf(Operation.class);
 
-    BoundTable(Schema schema, int index, LocalTable local, ValueCodec codec) {
+    public BoundTable(Schema schema, int index, LocalTable local, ValueCodec codec) {
         this.schema = schema;
         this.index = index;
         this.local = local;

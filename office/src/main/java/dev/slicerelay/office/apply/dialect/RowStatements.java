@@ -43,6 +43,12 @@ public interface RowStatements {
      */
     void guardReplicatedValues(List<BoundTable> tables) throws SQLException;
 
+    /** Runs {@code action}, which writes none of {@code tables}, and keeps its triggers from changing their replicated values. */
+    default void runGuarded(List<BoundTable> tables, SqlAction action) throws SQLException {
+        guardReplicatedValues(tables);
+        action.run();
+    }
+
     int insertRows(BoundTable table, RowBatch rows) throws SQLException;
 
     /** Inserts {@code rows} with an expression for each of some local columns, in which the input row has the alias {@code p}. */

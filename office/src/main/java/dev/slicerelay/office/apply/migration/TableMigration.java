@@ -6,7 +6,6 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
-import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -49,10 +48,6 @@ final class TableMigration {
 
     /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
     Map<Integer, String> migrateTable() throws SQLException {
-        if (mapping.reloaded()) {
-            requireNoLocalChildren();
-            session.executeSql("DELETE FROM " + name.toSql());
-        }
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
         List<String> removedColumns = previous.columns().stream()
@@ -91,7 +86,19 @@ final class TableMigration {
                     name,
                     dialect.describeError(error));
             allowNulls(column, column);
-            statements.clearColumn(name, column);
+            if (dialect.runInSavepoint(() -> statements.clearColumn(name, column)) != null) {
+                allowGeneratedNulls();
+                statements.clearColumn(name, column);
+            }
+        }
+    }
+
+    private void allowGeneratedNulls() throws SQLException {
+        for (LocalTable.LocalColumn column :
+                dialect.readCatalog().getTable(name).columns()) {
+            if (column.generated() && column.notNull()) {
+                statements.dropNotNull(name, column.name());
+            }
         }
     }
 
@@ -187,18 +194,6 @@ final class TableMigration {
     private void allowNulls(String previousName, String currentName) throws SQLException {
         if (local.getColumn(previousName).notNull()) {
             statements.dropNotNull(name, currentName);
-        }
-    }
-
-    private void requireNoLocalChildren() throws SQLException {
-        String problem =
-                "the key of table " + name + " has changed at the source, so all its rows must be replaced, but ";
-        for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
-            if (session.hasRows("SELECT 1 FROM " + key.child().toSql() + " c JOIN " + name.toSql() + " p ON "
-                    + key.formatJoin("c"))) {
-                throw new OfficeDatabaseException(
-                        problem + "rows of table " + key.child() + " reference them; drop that foreign key");
-            }
         }
     }
 

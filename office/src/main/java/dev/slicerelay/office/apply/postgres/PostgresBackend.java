@@ -6,6 +6,7 @@ import dev.slicerelay.io.KeepAliveSocketFactory;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.model.SessionProbe;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -27,6 +28,7 @@ public final class PostgresBackend implements Backend {
     private final Surrogates surrogates = new Surrogates();
     private final LoadPermit permit = new LoadPermit();
     private final PostgresUrl url;
+    private volatile boolean sessionVerified;
 
     public PostgresBackend(PostgresUrl url) {
         this.url = url;
@@ -35,7 +37,10 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection(permit, "SELECT pg_advisory_lock(" + LOCK_KEY + "); SET slicerelay.applying = on");
+            return openConnection(
+                    permit,
+                    "SELECT pg_advisory_lock(" + LOCK_KEY
+                            + "); SET slicerelay.applying = on; SET slicerelay.guarding = on");
         } catch (SQLException e) {
             if (TableLocks.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
@@ -80,6 +85,10 @@ public final class PostgresBackend implements Backend {
         properties.setProperty("prepareThreshold", "1");
         SqlSession session = openSession(properties);
         try {
+            if (!sessionVerified) {
+                SessionProbe.requireOwnSession(session.getConnection(), url.jdbcUrl(), properties);
+                sessionVerified = true;
+            }
             QueryExecutor executor =
                     session.getConnection().unwrap(BaseConnection.class).getQueryExecutor();
             for (BinaryType type : BinaryType.values()) {
@@ -91,7 +100,7 @@ public final class PostgresBackend implements Backend {
             session.getConnection().setAutoCommit(false);
             return new PostgresDialect(
                     session, new PostgresValueCodec(surrogates, moneyFractionDigits), connectionPermit);
-        } catch (SQLException e) {
+        } catch (SQLException | ConfigurationException e) {
             session.close();
             throw e;
         }

@@ -89,6 +89,11 @@ final class PostgresSchemaStatements extends SchemaStatements {
     /** Updating a row that this transaction has written queues its deferred checks, which would prevent further DDL. */
     @Override
     public void clearColumn(TableName table, String columnName) throws SQLException {
+        // Later inserts omit the column. NULL also overrides the default of a domain.
+        String alterColumn = "ALTER COLUMN " + SqlText.quoteName(columnName);
+        for (String action : List.of(" DROP IDENTITY IF EXISTS", " DROP EXPRESSION IF EXISTS", " SET DEFAULT NULL")) {
+            alterTable(table, alterColumn + action);
+        }
         TableRewrite rewrite = new TableRewrite(dialect);
         rewrite.runWithoutTriggers(
                 table,
@@ -105,9 +110,8 @@ final class PostgresSchemaStatements extends SchemaStatements {
             return dialect.getLocalValueSyntax().quoteLiteral(amount) + "::" + MoneyText.getNumericType(column) + "::"
                     + column.sqlType();
         }
-        String escaped =
-                requireNonNull(column.initialValue()).replace("\\", "\\\\").replace("'", "''");
-        return "CAST(E'" + escaped + "' AS " + column.sqlType() + ")";
+        return "CAST(" + dialect.getLocalValueSyntax().quoteLiteral(requireNonNull(column.initialValue())) + " AS "
+                + column.sqlType() + ")";
     }
 
     @Override

@@ -16,8 +16,10 @@ import java.util.List;
 final class PostgresTriggerGuard {
     private static final String MISSING_GUARDS = SqlText.loadResource("postgres/missing-guards");
     private static final String FUNCTION_BODY = SqlText.loadResource("postgres/guard-function");
+
+    /** It cannot test slicerelay.applying, which the first write of a local transaction sets too. */
     private static final String CONDITION =
-            " WHEN (pg_trigger_depth() > 0 AND current_setting('slicerelay.applying', true) = 'on')";
+            " WHEN (pg_trigger_depth() > 0 AND current_setting('slicerelay.guarding', true) = 'on')";
 
     private record Guard(BoundTable table, String triggerName) {}
 

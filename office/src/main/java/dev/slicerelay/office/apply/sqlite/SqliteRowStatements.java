@@ -88,6 +88,18 @@ final class SqliteRowStatements implements RowStatements {
         guard.createGuards(tables);
     }
 
+    @Override
+    public void runGuarded(List<BoundTable> tables, SqlSession.SqlAction action) throws SQLException {
+        guard.createGuards(tables);
+        guard.beginStatement(-1);
+        try {
+            action.run();
+        } finally {
+            guard.endStatement();
+        }
+        guard.dropGuards();
+    }
+
     /** Must precede the commit. */
     void dropGuards() throws SQLException {
         guard.dropGuards();

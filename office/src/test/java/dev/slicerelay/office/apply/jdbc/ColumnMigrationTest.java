@@ -56,6 +56,20 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void droppedColumnOfOwnTableIsNullDespiteItsDefaultAndGeneratedColumn() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE item (id integer PRIMARY KEY, size integer NOT NULL DEFAULT 7, twice integer NOT NULL GENERATED ALWAYS AS (size * 2) STORED)",
+                "CREATE VIEW report AS SELECT size FROM item");
+        selectSchema("item: id integer; size integer");
+        office.reconcileRows("item|1|5");
+        selectSchema("item: id integer");
+
+        office.reconcileRows("item|1", "item|2");
+
+        assertThat(office.queryRows("SELECT size FROM report")).containsExactly("null", "null");
+    }
+
+    @Test
     void convertsOtherRowsWhenOneValueHasNoEquivalent() throws SQLException {
         selectSchema("item: id integer; size text");
         office.reconcileRows("item|1|7", "item|2|large", "item|3|9");

@@ -80,6 +80,17 @@ class LocalTriggerTest extends OfficeTestBase {
     }
 
     @Test
+    void keepsTriggerEffectsThroughoutAnApplicationTransaction() throws SQLException {
+        addTrigger("price", "INSERT", "UPDATE product SET price_count = price_count + 1 WHERE id = new.product_id");
+        office.deliverChanges();
+
+        office.executeSql("BEGIN", "INSERT INTO price VALUES (1, 2)", "INSERT INTO price VALUES (2, 2)", "COMMIT");
+
+        assertThat(office.queryRows("SELECT price_count FROM product WHERE id = 2"))
+                .containsExactly("2");
+    }
+
+    @Test
     void protectsValuesInAndAfterAMigration() throws SQLException {
         addTrigger("price", "INSERT", "UPDATE product SET price_count = price_count + 1");
         office.deliverChanges("~product|1|1|1", "+price|1|1");
@@ -94,6 +105,18 @@ class LocalTriggerTest extends OfficeTestBase {
                 .singleElement()
                 .asString()
                 .matches("1\\|3(.00)?\\|null");
+    }
+
+    @Test
+    void protectsOtherTablesWhileANewKeyReplacesAllRows() throws SQLException {
+        office.deliverChanges("~product|1|1|1", "+price|1|1");
+        addTrigger("price", "DELETE", "UPDATE product SET price_count = price_count - 1 WHERE id = old.product_id");
+        office.setSchema(TestSchemas.parseSchema(
+                "product: id bigint; price_count bigint; revision bigint", PRICE + "; code text key"));
+
+        office.reconcileRows("product|1|1|1", "price|1|1|x");
+
+        assertThat(office.queryRows("SELECT price_count FROM product")).containsExactly("1");
     }
 
     private void addTrigger(String table, String event, String statements) throws SQLException {

@@ -65,6 +65,28 @@ class LocalValueTest extends OfficeTestBase {
                 .containsExactly("3|{\"a\":  1}");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"checked", "direct", "bulk"})
+    void savesValuesOfRowsThatADeleteWouldCascadeTo(String mode) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; parent bigint > item.id"));
+        office.executeSql(
+                "CREATE TABLE item (id bigint PRIMARY KEY, parent bigint REFERENCES item ON DELETE CASCADE DEFERRABLE, note text)");
+        String[] inserts = {"+item|1|null", "+item|2|1", "+item|3|2"};
+        office.deliverChanges(inserts);
+        office.executeSql("UPDATE item SET note = 'n' || id");
+        office.deliverChanges();
+        office.setLargeDeliveries(mode.equals("bulk"));
+        if (!mode.equals("checked")) {
+            auditOffice();
+        }
+
+        office.deliverChanges("-item|1", "-item|2", "-item|3");
+        assertThat(office.queryRows("SELECT id FROM item")).isEmpty();
+        office.deliverChanges(inserts);
+
+        assertThat(office.queryRows("SELECT note FROM item ORDER BY id")).containsExactly("n1", "n2", "n3");
+    }
+
     @Test
     void savesTheValueOfADefaultThatVaries() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id bigint"));

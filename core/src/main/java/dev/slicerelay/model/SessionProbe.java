@@ -1,6 +1,5 @@
-package dev.slicerelay.source;
+package dev.slicerelay.model;
 
-import dev.slicerelay.model.ConfigurationException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -8,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 
 /**
  * Detects a transaction-mode pooler without changing the state of any session.
@@ -16,14 +16,14 @@ import org.postgresql.PGConnection;
  * process id. In session mode each has its own, constant answer. In transaction mode, a pooler that reuses the most
  * recent backend gives both the same answer, and one that rotates backends changes the answers.
  */
-final class SessionProbe {
+public final class SessionProbe {
     /** Other clients' transactions can make one round look like session mode. */
     private static final int ROUND_COUNT = 8;
 
     private SessionProbe() {}
 
     /** Throws a {@link ConfigurationException} if {@code first} shares its backend. It is in autocommit mode. */
-    static void requireOwnSession(Connection first, String jdbcUrl, Properties properties) throws SQLException {
+    public static void requireOwnSession(Connection first, String jdbcUrl, Properties properties) throws SQLException {
         int firstPid = readBackendPid(first);
         if (firstPid == first.unwrap(PGConnection.class).getBackendPID()) {
             return;
@@ -36,7 +36,7 @@ final class SessionProbe {
                         || !hasConstantBackend(first, firstPid)
                         || !hasConstantBackend(second, secondPid)) {
                     throw new ConfigurationException(
-                            "the source URL leads to a pooler in transaction mode, but this command"
+                            "the PostgreSQL URL leads to a pooler in transaction mode, but this command"
                                     + " needs a session; connect to PostgreSQL directly or through a pooler in session mode");
                 }
             }
@@ -50,8 +50,9 @@ final class SessionProbe {
 
     /** Uses no prepared statement, which the driver would store in the backend once it is repeated. */
     private static int readBackendPid(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet row = statement.executeQuery("SELECT pg_catalog.pg_backend_pid()")) {
+        try (Statement statement = connection.createStatement()) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+            ResultSet row = statement.executeQuery("SELECT pg_catalog.pg_backend_pid()");
             row.next();
             return row.getInt(1);
         }
