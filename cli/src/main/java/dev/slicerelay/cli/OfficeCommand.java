@@ -57,7 +57,7 @@ final class OfficeCommand implements Callable<Integer> {
             names = "--delivery-log",
             paramLabel = "FILE",
             description =
-                    "Append a line for each applied delivery: horizon, commit time, row count, byte count and start time.")
+                    "Append a line for each applied delivery: horizon, commit time, row count, byte count, start time and time of the last chunk.")
     private @Nullable Path deliveryLog;
 
     @Override

@@ -11,6 +11,13 @@ import java.util.Set;
  * @param rowCount the number of inserts, updates and deletes, including refused ones; may be 0
  * @param byteCount the size of its chunk payloads on the wire
  * @param beginTime when its first message arrived
+ * @param receiveTime when its last chunk had been received, or {@code beginTime} if it has none
  */
 public record AppliedDelivery(
-        Position position, Set<String> tables, long rowCount, long byteCount, Instant beginTime, Instant commitTime) {}
+        Position position,
+        Set<String> tables,
+        long rowCount,
+        long byteCount,
+        Instant beginTime,
+        Instant commitTime,
+        Instant receiveTime) {}

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
-/** Appends {@code HORIZON COMMIT_EPOCH_MICROS ROW_COUNT BYTE_COUNT BEGIN_EPOCH_MICROS} to a file for each delivery. */
+/** Appends {@code HORIZON COMMIT_EPOCH_MICROS ROW_COUNT BYTE_COUNT BEGIN_EPOCH_MICROS RECEIVE_EPOCH_MICROS} to a file for each delivery. */
 final class DeliveryLog implements AutoCloseable {
     private final OutputStream output;
 
@@ -25,7 +25,8 @@ final class DeliveryLog implements AutoCloseable {
 
     void appendDelivery(AppliedDelivery delivery) {
         String line = delivery.position().horizon() + " " + toEpochMicros(delivery.commitTime()) + " "
-                + delivery.rowCount() + " " + delivery.byteCount() + " " + toEpochMicros(delivery.beginTime()) + "\n";
+                + delivery.rowCount() + " " + delivery.byteCount() + " " + toEpochMicros(delivery.beginTime()) + " "
+                + toEpochMicros(delivery.receiveTime()) + "\n";
         try {
             output.write(line.getBytes(UTF_8));
         } catch (IOException e) {

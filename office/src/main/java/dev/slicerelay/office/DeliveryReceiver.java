@@ -33,6 +33,7 @@ final class DeliveryReceiver {
     private @Nullable Reception reception;
     private @Nullable StreamingApply streaming;
     private long lastChunkMillis;
+    private Instant receiveTime = Instant.EPOCH;
 
     /** The delivery in the spool. An {@code id} of 0 cannot resume. */
     private record Transfer(long id, Position from, Schema schema, Instant beginTime) {}
@@ -79,11 +80,8 @@ final class DeliveryReceiver {
         if (begin.firstChunkIndex() == 0) {
             spool.clear();
             spool.checkUsableSpace(begin.expectedRowCount());
-            transfer = new Transfer(
-                    begin.transferId(),
-                    begin.from(),
-                    schema,
-                    environment.wallClock().instant());
+            receiveTime = environment.wallClock().instant();
+            transfer = new Transfer(begin.transferId(), begin.from(), schema, receiveTime);
         } else if (transfer == null
                 || begin.firstChunkIndex() != spool.getChunkCount()
                 || !transfer.equals(new Transfer(begin.transferId(), begin.from(), schema, transfer.beginTime()))) {
@@ -96,6 +94,7 @@ final class DeliveryReceiver {
     void receiveChunk(Message.Chunk chunk) {
         Reception current = requireNonNull(reception);
         spool.addChunk(chunk);
+        receiveTime = environment.wallClock().instant();
         lastChunkMillis = environment.monotonicMillis().getAsLong();
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
@@ -124,7 +123,8 @@ final class DeliveryReceiver {
                 spool.getRowCount(),
                 spool.getByteCount(),
                 completed.beginTime(),
-                environment.wallClock().instant());
+                environment.wallClock().instant(),
+                receiveTime);
         discardTransfer();
         return delivery;
     }

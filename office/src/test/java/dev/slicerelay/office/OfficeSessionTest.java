@@ -83,8 +83,14 @@ class OfficeSessionTest {
         assertThat(database.appliedChunks).containsExactly(INSERTS, DELETES);
         assertThat(recorder.sent).endsWith(new Message.Ack(database.getReport()));
         assertThat(recorder.deliveries)
-                .containsExactly(
-                        new AppliedDelivery(FIRST, Set.of("item"), 3, 7, Instant.EPOCH, Instant.ofEpochMilli(20)));
+                .containsExactly(new AppliedDelivery(
+                        FIRST,
+                        Set.of("item"),
+                        3,
+                        7,
+                        Instant.EPOCH,
+                        Instant.ofEpochMilli(20),
+                        Instant.ofEpochMilli(20)));
         assertThat(session.isIdle()).isTrue();
     }
 

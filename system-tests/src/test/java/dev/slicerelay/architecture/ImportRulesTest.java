@@ -43,6 +43,7 @@ class ImportRulesTest {
                 "office.apply.dialect",
                 "office.apply.sqlite",
                 "office.apply.postgres",
+                "office.apply.strategy",
                 "office.apply.rows",
                 "office.apply.migration",
                 "office.apply.jdbc");

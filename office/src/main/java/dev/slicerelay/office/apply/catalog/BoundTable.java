@@ -153,7 +153,7 @@ public final class BoundTable {
         return IntStream.range(0, list.size()).boxed().toList();
     }
 
-    /** Excludes {@code operations} from the bulk statements of {@code ApplyMode.DIRECT}. */
+    /** Excludes {@code operations} from the bulk statements of {@code ApplyStrategy.Direct}. */
     void requireChecks(Operation... operations) {
         Arrays.stream(operations).forEach(directOperations::remove);
     }

@@ -8,11 +8,13 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
-import dev.slicerelay.office.apply.rows.ApplyMode;
-import dev.slicerelay.office.apply.rows.BulkLoad;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.strategy.ApplyStrategy;
+import dev.slicerelay.office.apply.strategy.SqlAttempt;
+import dev.slicerelay.office.apply.strategy.StrategySelector;
+import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final StateTables stateTables;
     private final DriftMonitor drift;
     private final WorkExecutor executor;
+    private final StrategySelector selector;
     private final RetryPass retryPass = new RetryPass();
     private StoredState state;
     private @Nullable Schema storedSchema;
@@ -48,6 +51,7 @@ final class DatabaseWriter implements AutoCloseable {
         this.drift = drift;
         stateTables = new StateTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
+        selector = new StrategySelector(dialect);
         dialect.beginTransaction(false);
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
@@ -129,23 +133,18 @@ final class DatabaseWriter implements AutoCloseable {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.prepareStorage(expectedRowCount));
         }
-        runWork(
-                new TransactionWork(
-                        schema,
-                        local,
-                        applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
-                        to,
-                        true),
-                selectMode(schema.equals(storedSchema), expectedRowCount));
+        TransactionWork work = new TransactionWork(
+                schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);
+        switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
+            case ApplyStrategy.Sql strategy -> runWork(work, strategy);
+        }
     }
 
-    private ApplyMode selectMode(boolean sameSchema, long expectedRowCount) throws SQLException {
-        if (!sameSchema) {
-            return storedSchema == null ? ApplyMode.DIRECT : ApplyMode.MIGRATING;
+    private SchemaChange compareSchema(Schema schema) {
+        if (storedSchema == null) {
+            return SchemaChange.FIRST_SCHEMA;
         }
-        return BulkLoad.shouldUseBulkMode(expectedRowCount, drift.getRowCount()) && dialect.allowsBulkMode()
-                ? ApplyMode.BULK
-                : ApplyMode.DIRECT;
+        return schema.equals(storedSchema) ? SchemaChange.NONE : SchemaChange.MIGRATION;
     }
 
     /** Runs one step of a {@link RetryPass}, and returns whether the pass has more steps. */
@@ -159,65 +158,51 @@ final class DatabaseWriter implements AutoCloseable {
         }
         runWork(
                 new TransactionWork(storedSchema, local, retryPass.createStep(local.pending()), state::position, false),
-                ApplyMode.CHECKED);
+                ApplyStrategy.Isolating.SAVEPOINTS);
         return retryPass.hasMoreSteps();
     }
 
     /** A long transaction would meet another deadlock on every attempt, so it is repeated under table locks. */
-    private void runWork(TransactionWork work, ApplyMode firstMode) throws SQLException {
+    private void runWork(TransactionWork work, ApplyStrategy.Sql firstStrategy) throws SQLException {
         try {
-            runAttempts(work, firstMode, List.of());
+            runAttempts(work, firstStrategy, List.of());
         } catch (SQLException e) {
             if (!usable || !DEADLOCK_DETECTED.equals(e.getSQLState())) {
                 throw e;
             }
             LOG.info("Repeating a transaction with table locks, after a deadlock with a local transaction");
-            runAttempts(work, firstMode, work.previous().schema().tables());
+            runAttempts(work, firstStrategy, work.previous().schema().tables());
         }
     }
 
-    private void runAttempts(TransactionWork work, ApplyMode firstMode, List<Table> lockedTables) throws SQLException {
-        // A migration may rebuild a table by dropping it, which would cascade.
-        boolean migrating = storedSchema != null && !storedSchema.equals(work.schema());
-        ApplyMode mode = firstMode;
+    private void runAttempts(TransactionWork work, ApplyStrategy.Sql firstStrategy, List<Table> lockedTables)
+            throws SQLException {
+        ApplyStrategy.Sql strategy = firstStrategy;
         SQLException lastFailure = null;
         while (usable) {
             boolean committed = false;
+            boolean assumesSameCatalog = false;
             try {
-                if (mode == ApplyMode.BULK || (mode == ApplyMode.DIRECT && storedSchema == null)) {
-                    dialect.prepareLoad();
-                }
-                dialect.beginTransaction(migrating || mode == ApplyMode.BULK || mode == ApplyMode.SCANNED);
+                SqlAttempt attempt = beginAttempt(strategy, compareSchema(work.schema()));
                 dialect.excludeWriters(lockedTables);
-                if (mode == ApplyMode.SCANNED) {
-                    dialect.scanForOrphansAtCommit();
-                }
-                if (dialect.canMaskViolations()) {
-                    pollExternalWrites();
-                    mode = mode == ApplyMode.DIRECT
-                                    && storedSchema != null
-                                    && (drift.mayHaveOrphans()
-                                            || !local.orphanTables().isEmpty())
-                            ? ApplyMode.CHECKED
-                            : mode;
-                }
-                Optional<WorkExecutor.Result> result = executor.executeWork(work, mode, storedSchema);
+                assumesSameCatalog = executor.assumesSameCatalog(attempt);
+                Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 if (result.isPresent()) {
                     commitWork(work, result.get());
                     committed = true;
                 }
                 return;
             } catch (SQLException e) {
-                ApplyMode fallback = mode.getFallback();
+                Optional<ApplyStrategy.Sql> fallback = strategy.findFallback();
                 ErrorClass errorClass = dialect.classifyError(e);
-                if (fallback == null
+                if (fallback.isEmpty()
                         || !(errorClass.isCausedByRow()
-                                || (errorClass == ErrorClass.STATEMENT && executor.assumesSameCatalog(mode)))) {
+                                || (errorClass == ErrorClass.STATEMENT && assumesSameCatalog))) {
                     executor.invalidateBinding();
                     throw e;
                 }
-                LOG.debug("Repeating a transaction that failed in mode {}", mode, e);
-                mode = fallback;
+                LOG.debug("Repeating a transaction that failed with strategy {}", strategy, e);
+                strategy = fallback.get();
                 lastFailure = e;
             } finally {
                 if (!committed) {
@@ -226,6 +211,27 @@ final class DatabaseWriter implements AutoCloseable {
             }
         }
         throw lastFailure != null ? lastFailure : new SQLException("the connection is no longer usable");
+    }
+
+    private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {
+        boolean isBulk = strategy instanceof ApplyStrategy.Bulk;
+        if (isBulk || (strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA)) {
+            dialect.prepareLoad();
+        }
+        // A migration may rebuild a table by dropping it, which would cascade.
+        boolean suspendsForeignKeys =
+                isBulk || schemaChange == SchemaChange.MIGRATION || strategy == ApplyStrategy.Isolating.ORPHAN_SCAN;
+        dialect.beginTransaction(suspendsForeignKeys);
+        if (strategy == ApplyStrategy.Isolating.ORPHAN_SCAN) {
+            dialect.scanForOrphansAtCommit();
+        }
+        boolean mayMaskViolations = false;
+        if (dialect.canMaskViolations()) {
+            pollExternalWrites();
+            mayMaskViolations = storedSchema != null
+                    && (drift.mayHaveOrphans() || !local.orphanTables().isEmpty());
+        }
+        return new SqlAttempt(strategy, !suspendsForeignKeys && !mayMaskViolations);
     }
 
     /** Commits, and closes the pending changes that a migration has replaced, or has created in vain. */

@@ -7,7 +7,6 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.migration.TableRemovals;
-import dev.slicerelay.office.apply.rows.ApplyMode;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
@@ -15,6 +14,8 @@ import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.strategy.ApplyStrategy;
+import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,16 +66,16 @@ final class WorkExecutor {
     }
 
     /** Returns nothing if the work needs no commit. */
-    Optional<Result> executeWork(TransactionWork work, ApplyMode mode, @Nullable Schema storedSchema)
+    Optional<Result> executeWork(TransactionWork work, SqlAttempt attempt, @Nullable Schema storedSchema)
             throws SQLException {
         BoundSchema bound = boundSchema;
         if (bound == null
                 || !work.schema().equals(storedSchema)
-                || (!assumesSameCatalog(mode) && dialect.readCatalogVersion() != catalogVersion)) {
-            return Optional.of(executeWithMigration(work, mode, storedSchema));
+                || (!assumesSameCatalog(attempt) && dialect.readCatalogVersion() != catalogVersion)) {
+            return Optional.of(executeWithMigration(work, attempt, storedSchema));
         }
         LocalState previous = work.previous();
-        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), mode, () -> {});
+        ChangeApplier applier = new ChangeApplier(dialect, bound, previous.pending(), attempt, () -> {});
         work.action().accept(applier);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
@@ -83,17 +84,20 @@ final class WorkExecutor {
             return Optional.empty();
         }
         // Rebuilding an index changes the version but no definition.
-        long nextCatalogVersion = mode == ApplyMode.BULK ? dialect.readCatalogVersion() : catalogVersion;
+        long nextCatalogVersion =
+                attempt.strategy() instanceof ApplyStrategy.Bulk ? dialect.readCatalogVersion() : catalogVersion;
         return Optional.of(
                 new Result(next, applier.getWriter().getRowCountDelta(), () -> catalogVersion = nextCatalogVersion));
     }
 
     /** Returns whether the version is read only after the writes, which saves a round trip. The fallback reads it first. */
-    boolean assumesSameCatalog(ApplyMode mode) {
-        return mode == ApplyMode.DIRECT && dialect.hasConcurrentWriters();
+    boolean assumesSameCatalog(SqlAttempt attempt) {
+        return attempt.strategy() instanceof ApplyStrategy.Direct
+                && attempt.trustsForeignKeys()
+                && dialect.hasConcurrentWriters();
     }
 
-    private Result executeWithMigration(TransactionWork work, ApplyMode mode, @Nullable Schema storedSchema)
+    private Result executeWithMigration(TransactionWork work, SqlAttempt attempt, @Nullable Schema storedSchema)
             throws SQLException {
         boundSchema = null;
         catalogVersion = dialect.readCatalogVersion();
@@ -106,7 +110,7 @@ final class WorkExecutor {
         Result result = null;
         try {
             Migration migration = new Migration(dialect, storedSchema == null ? null : previous.schema(), removals);
-            Result migrated = runMigration(migration, work, mode, state, storedSchema);
+            Result migrated = runMigration(migration, work, attempt, state, storedSchema);
             result = removals.listBlockableTables().isEmpty()
                     ? migrated
                     : new Result(
@@ -138,7 +142,11 @@ final class WorkExecutor {
     }
 
     private Result runMigration(
-            Migration migration, TransactionWork work, ApplyMode mode, LocalState state, @Nullable Schema storedSchema)
+            Migration migration,
+            TransactionWork work,
+            SqlAttempt attempt,
+            LocalState state,
+            @Nullable Schema storedSchema)
             throws SQLException {
         boolean sameSchema = work.schema().equals(storedSchema);
         BoundSchema bound = migration.prepareTables();
@@ -146,7 +154,7 @@ final class WorkExecutor {
             catalogVersion = dialect.readCatalogVersion();
         }
         ChangeApplier applier =
-                new ChangeApplier(dialect, bound, state.pending(), mode, migration::createPostponedIndexes);
+                new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
         if (!sameSchema) {
             migration.scanChanges(bound, chunk -> applier.applyChunks(List.of(chunk), 0, 0));

@@ -6,6 +6,8 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.strategy.ApplyStrategy;
+import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
@@ -16,18 +18,17 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The index and foreign key work of a transaction in {@link ApplyMode#BULK}.
+ * The index and foreign key work of a transaction with {@link ApplyStrategy.Bulk}.
  *
  * <p>Rows arrive in the order of one index at best. Maintaining another index or finding a parent then costs a random
  * page per row, which a small cache cannot hold. Rebuilding the index by sorting, and then merging it with the parent's
  * key, reads and writes each page once. A table that is much larger than the delivery keeps its indexes, and its inserts are staged
  * and sorted instead. See journal/large-deliveries.md.
  */
-public final class BulkLoad {
-    private static final int MIN_DELIVERY_ROW_COUNT = 10_000;
+final class BulkLoad {
+
     private static final int MIN_RUN_ROW_COUNT = 2_000;
-    /** A merge validates this many rows in the time that the database needs to check the references of one. */
-    private static final int MERGED_ROWS_PER_CHECK = 50;
+
     /** Maintaining the indexes for one row costs as much as rebuilding them for this many. */
     private static final int TABLE_ROWS_PER_RUN_ROW = 16;
     /** With at most this many stored rows per delivered row, validating every table adds little to the delivery. */
@@ -73,11 +74,9 @@ public final class BulkLoad {
         dialect.beginBulkMode();
         minUncheckedRowCount = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount
                 ? 0
-                : Math.min(MIN_RUN_ROW_COUNT, storedRowCount / TYPICAL_TABLE_COUNT / MERGED_ROWS_PER_CHECK);
-    }
-
-    public static boolean shouldUseBulkMode(long deliveryRowCount, long storedRowCount) {
-        return deliveryRowCount >= Math.max(MIN_DELIVERY_ROW_COUNT, storedRowCount / MERGED_ROWS_PER_CHECK);
+                : Math.min(
+                        MIN_RUN_ROW_COUNT,
+                        storedRowCount / TYPICAL_TABLE_COUNT / StrategySelector.SCANNED_ROWS_PER_CHECK);
     }
 
     /** Prepares for writing {@code chunk}, which starts at the delivery's row {@code firstRow}, with no checks. Returns false if checking its rows costs less. */

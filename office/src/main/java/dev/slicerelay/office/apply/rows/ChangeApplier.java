@@ -13,6 +13,8 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.strategy.ApplyStrategy;
+import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -42,7 +44,7 @@ public final class ChangeApplier {
     private final Dialect dialect;
     private final BoundSchema schema;
     private final PendingChanges pending;
-    private final ApplyMode mode;
+    private final SqlAttempt attempt;
     private final ChangeWriter writer;
     private final ReferenceChecker checker;
 
@@ -59,17 +61,18 @@ public final class ChangeApplier {
             Dialect dialect,
             BoundSchema schema,
             PendingChanges pending,
-            ApplyMode mode,
+            SqlAttempt attempt,
             SqlSession.SqlAction indexNewTables)
             throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
         this.pending = pending;
-        this.mode = mode;
+        this.attempt = attempt;
         this.indexNewTables = indexNewTables;
         writer = new ChangeWriter(
                 dialect,
-                mode == ApplyMode.IMMEDIATE || mode == ApplyMode.SCANNED
+                attempt.strategy() instanceof ApplyStrategy.Isolating isolating
+                                && isolating != ApplyStrategy.Isolating.SAVEPOINTS
                         ? dialect.makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
@@ -87,7 +90,7 @@ public final class ChangeApplier {
     /** Applies a delivery to an office that has {@code storedRowCount} rows. */
     public void applyChunks(Iterable<Message.Chunk> chunks, long expectedRowCount, long storedRowCount)
             throws SQLException {
-        if (mode == ApplyMode.BULK) {
+        if (attempt.strategy() instanceof ApplyStrategy.Bulk) {
             bulkLoad = new BulkLoad(dialect, schema, chunks, expectedRowCount, storedRowCount);
         }
         long firstRow = 0;
@@ -138,8 +141,8 @@ public final class ChangeApplier {
 
     private boolean isDirect(BoundTable table, Message.Chunk chunk) {
         BitSet changedColumns = chunk.changedColumns();
-        return mode == ApplyMode.DIRECT
-                || (mode == ApplyMode.MIGRATING && changedColumns != null && !table.hasLinkedColumn(changedColumns));
+        return attempt.strategy() instanceof ApplyStrategy.Direct
+                && (attempt.trustsForeignKeys() || (changedColumns != null && !table.hasLinkedColumn(changedColumns)));
     }
 
     void recordUniqueValues(int tableIndex, List<Change> changes, UniqueValues values) throws SQLException {

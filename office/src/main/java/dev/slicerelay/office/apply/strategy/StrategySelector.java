@@ -1,0 +1,40 @@
+package dev.slicerelay.office.apply.strategy;
+
+import dev.slicerelay.office.apply.dialect.Dialect;
+import java.sql.SQLException;
+
+/** Selects the fastest strategy that a delivery is eligible for. */
+public final class StrategySelector {
+    /** A scan validates this many rows in the time that the database needs to check the references of one. */
+    public static final int SCANNED_ROWS_PER_CHECK = 50;
+
+    private static final int MIN_BULK_ROW_COUNT = 10_000;
+
+    private final Dialect dialect;
+
+    /** How the schema of a delivery relates to the stored one. */
+    public enum SchemaChange {
+        NONE,
+        FIRST_SCHEMA,
+        MIGRATION
+    }
+
+    public StrategySelector(Dialect dialect) {
+        this.dialect = dialect;
+    }
+
+    /** Selects the strategy for {@code rowCount} changes to an office of {@code storedRowCount} rows. */
+    public ApplyStrategy selectStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
+            throws SQLException {
+        return selectSqlStrategy(schemaChange, rowCount, storedRowCount);
+    }
+
+    private ApplyStrategy.Sql selectSqlStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
+            throws SQLException {
+        return schemaChange == SchemaChange.NONE
+                        && rowCount >= Math.max(MIN_BULK_ROW_COUNT, storedRowCount / SCANNED_ROWS_PER_CHECK)
+                        && dialect.allowsBulkMode()
+                ? new ApplyStrategy.Bulk()
+                : new ApplyStrategy.Direct();
+    }
+}
