@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.WalFiles;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -27,7 +29,7 @@ final class DatabaseFiles implements AutoCloseable {
     private final FileIdentity wal;
     private final FileIdentity walIndex;
     private final WalIndexFile walIndexFile;
-    private final FileInputStream walContent;
+    private final RandomAccessFile walContent;
     private final SqlSession lastSession;
     private @Nullable String walLossMessage;
 
@@ -38,8 +40,8 @@ final class DatabaseFiles implements AutoCloseable {
         try {
             wal = FileIdentity.readIdentity(Path.of(path + "-wal"));
             walIndex = FileIdentity.readIdentity(Path.of(path + "-shm"));
-            walIndexFile = WalIndexFile.openFile(walIndex);
-            walContent = new FileInputStream(wal.path().toFile());
+            walIndexFile = new WalIndexFile(LockedDescriptors.openFile(walIndex, "rw"));
+            walContent = new RandomAccessFile(wal.path().toFile(), "rw");
         } catch (IOException | SQLException e) {
             lastSession.close();
             throw new SQLException("cannot open the WAL of " + path + ": " + e.getMessage(), e);
@@ -52,6 +54,13 @@ final class DatabaseFiles implements AutoCloseable {
 
     WalIndexFile getWalIndex() {
         return walIndexFile;
+    }
+
+    /** Returns descriptors of the files that the write connection has open. Only the writer's thread may use them. */
+    WalFiles getWalFiles() throws IOException, SQLException {
+        RandomAccessFile content = LockedDescriptors.openFile(database, "r");
+        requireUnchanged();
+        return new WalFiles(content, wal.path(), walContent, walIndexFile.file());
     }
 
     boolean isUnchanged() {
@@ -79,7 +88,8 @@ final class DatabaseFiles implements AutoCloseable {
             Path directory = requireNonNull(getPath().getParent());
             Path copy = Files.createTempFile(directory, wal.path().getFileName() + "-", ".unlinked");
             try (OutputStream output = new FileOutputStream(copy.toFile())) {
-                walContent.transferTo(output);
+                walContent.seek(0);
+                new FileInputStream(walContent.getFD()).transferTo(output);
             }
             FileOperations.syncFile(copy);
             FileOperations.syncFile(directory);

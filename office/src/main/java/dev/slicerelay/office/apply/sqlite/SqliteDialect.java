@@ -129,7 +129,7 @@ final class SqliteDialect implements Dialect {
     public boolean pollExternalWrites() throws SQLException {
         getLog().files().requireUnchanged();
         long previous = dataVersion;
-        dataVersion = prepareNative("PRAGMA data_version").queryLong(0);
+        dataVersion = getLog().readDataVersion();
         return dataVersion != previous;
     }
 
@@ -214,7 +214,6 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void beginTransaction(boolean suspendForeignKeys) throws SQLException {
-        getLog().checkpointer().completePassIfDue();
         // The setting cannot change inside a transaction.
         if (enforcingForeignKeys == suspendForeignKeys) {
             session.executeSql("PRAGMA foreign_keys = " + !suspendForeignKeys);
@@ -230,7 +229,7 @@ final class SqliteDialect implements Dialect {
             session.executeSql("PRAGMA temp_store = FILE");
             hasStagingFile = false;
         }
-        getLog().writeLock().beginTransaction();
+        getLog().beginTransaction();
         journalInMemory = temporaryDataInMemory;
         if (temporaryDataInMemory) {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
@@ -294,17 +293,16 @@ final class SqliteDialect implements Dialect {
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
         permit.releasePermit();
-        session.executeUpdate("COMMIT");
-        getLog().writeLock().endTransaction();
-        getLog().checkpointer().startPassIfDue();
+        getLog().commitTransaction();
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
         permit.releasePermit();
-        SqliteSessions.rollbackSession(session);
-        if (log != null) {
-            log.writeLock().endTransaction();
+        if (log == null) {
+            SqliteSessions.rollbackSession(session);
+        } else {
+            log.rollbackTransaction();
         }
     }
 
@@ -347,12 +345,11 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void close() throws SQLException {
-        try (DatabaseFiles _ = log == null ? null : log.files();
-                session) {
-            if (log != null && !session.getConnection().isClosed()) {
-                rollbackTransaction();
-                log.checkpointer().emptyLog();
-            }
+        permit.releasePermit();
+        if (log == null) {
+            session.close();
+        } else {
+            log.closeWriter();
         }
     }
 }

@@ -1,19 +1,115 @@
 package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
 
-/** What the write connection needs for as long as its database is in WAL mode. */
-record WriteAheadLog(DatabaseFiles files, WalCheckpointer checkpointer, WriteLock writeLock) {
+/** The transactions of the write connection, for as long as its database is in WAL mode. Not thread-safe. */
+final class WriteAheadLog {
+    private final SqlSession writer;
+    private final DatabaseFiles files;
+    private final WalCheckpointer checkpointer;
+    private final WriteLock writeLock;
+    private boolean primed;
+
+    /** The part of {@code PRAGMA data_version} that this connection's page transactions have caused. */
+    private long ownVersionCount;
+
+    private WriteAheadLog(SqlSession writer, DatabaseFiles files, WalCheckpointer checkpointer) {
+        this.writer = writer;
+        this.files = files;
+        this.checkpointer = checkpointer;
+        writeLock = new WriteLock(writer, files.getWalIndex(), checkpointer);
+    }
+
     static WriteAheadLog openLog(Path database, SqlSession writer, BooleanSupplier isMachineContended)
             throws SQLException {
         // The writer's first read creates the WAL and recovers it.
         writer.queryLong("PRAGMA schema_version");
         long pageSize = writer.queryLong("PRAGMA page_size");
         DatabaseFiles files = new DatabaseFiles(database);
-        WalCheckpointer checkpointer = new WalCheckpointer(files, writer, pageSize, isMachineContended);
-        return new WriteAheadLog(files, checkpointer, new WriteLock(writer, files.getWalIndex(), checkpointer));
+        return new WriteAheadLog(writer, files, new WalCheckpointer(files, writer, pageSize, isMachineContended));
+    }
+
+    DatabaseFiles files() {
+        return files;
+    }
+
+    WalCheckpointer checkpointer() {
+        return checkpointer;
+    }
+
+    /** Returns a number that changes when another connection commits. */
+    long readDataVersion() throws SQLException {
+        return new NativeStatement(writer.prepareStatement("PRAGMA data_version")).queryLong(0) - ownVersionCount;
+    }
+
+    void beginTransaction() throws SQLException {
+        checkpointer.completePassIfDue();
+        writeLock.beginTransaction();
+    }
+
+    /**
+     * The first commit always writes a frame. That overwrites any commit which a failed writer has left unpublished, and with
+     * which a later recovery would replace the state that this transaction has read.
+     */
+    void commitTransaction() throws SQLException {
+        if (primed) {
+            writer.executeUpdate("COMMIT");
+            writeLock.endTransaction();
+        } else {
+            commitPrimingWrite();
+        }
+        checkpointer.startPassIfDue();
+    }
+
+    /** Commits the open transaction with a frame for page 1, even if nothing has changed. */
+    void commitPrimingWrite() throws SQLException {
+        writer.executeSql("PRAGMA user_version = " + writer.queryLong("PRAGMA user_version"));
+        writer.executeUpdate("COMMIT");
+        writeLock.endTransaction();
+        primed = true;
+    }
+
+    /**
+     * Follows the COMMIT that ends a published page transaction. SQLite increments data_version once for all commits since
+     * its last read, so the increment is ours only if {@code published} is still the last commit after that read.
+     */
+    void endPageCommit(long previousDataVersion, WalIndexHeader published) throws SQLException {
+        writeLock.endTransaction();
+        long increment = readDataVersion() - previousDataVersion;
+        if (increment == 0) {
+            throw new SQLException("the write connection has kept its snapshot after a page transaction");
+        }
+        try {
+            if (files.getWalIndex().readHeader().hasSameCommit(published)) {
+                ownVersionCount += increment;
+            }
+        } catch (IOException e) {
+            throw new SQLException("cannot read the wal-index of " + files.getPath() + ": " + e, e);
+        }
+        checkpointer.startPassIfDue();
+    }
+
+    void rollbackTransaction() throws SQLException {
+        SqliteSessions.rollbackSession(writer);
+        writeLock.endTransaction();
+    }
+
+    /** Closes the write connection, unless a failure has closed it, and then the files. */
+    void closeWriter() throws SQLException {
+        try (files;
+                writer) {
+            if (writer.getConnection().isClosed()) {
+                writeLock.endTransaction();
+                checkpointer.awaitPass();
+            } else {
+                rollbackTransaction();
+                checkpointer.emptyLog();
+            }
+        }
     }
 }

@@ -1,0 +1,37 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.office.apply.dialect.Dialect;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes to a SQLite office database by pages instead of statements. */
+public final class PageAccess {
+    private static final String TESTED_PLATFORM = "Linux amd64";
+
+    private final SqliteDialect dialect;
+
+    private PageAccess(SqliteDialect dialect) {
+        this.dialect = dialect;
+    }
+
+    /** Returns null unless {@code writer} is connected to SQLite. */
+    public static @Nullable PageAccess findAccess(Dialect writer) {
+        return writer instanceof SqliteDialect sqlite ? new PageAccess(sqlite) : null;
+    }
+
+    /** Returns null if page transactions may be used. */
+    public @Nullable String findUnsupportedReason() {
+        String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+        return platform.equals(TESTED_PLATFORM) ? null : "page merges are not supported on " + platform;
+    }
+
+    public Path getPath() {
+        return dialect.getLog().files().getPath();
+    }
+
+    /** Takes the write lock. The connection must have no open transaction. */
+    public SqlitePageTransaction beginPageTransaction() throws SQLException {
+        return SqlitePageTransaction.beginTransaction(dialect.getSession(), dialect.getLog());
+    }
+}
