@@ -85,6 +85,8 @@ class SourceRestoreTest {
     /** The embedded PostgreSQL has no pg_dump. A template copy also has the same rows in another database. */
     @Test
     void restoreIntoAnotherDatabaseIsDetected() {
+        // The relay may reconnect between the drop and the rename.
+        fixture.allowWarning("database \"source\" does not exist");
         Database administration = server.getDatabase("postgres");
         relay.stop();
         administration.execute("CREATE DATABASE backup TEMPLATE source");

@@ -65,6 +65,11 @@ public abstract class SchemaStatements {
     /** Lets the parent of a local {@code key} change its key. The result makes {@code key} reference the columns that it is given. */
     public abstract SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException;
 
+    /** Stops enforcing a local {@code key}, if a migration enforces any. The result restores it, even if rows violate it by then. */
+    public SqlSession.SqlAction suspendForeignKey(LocalForeignKey key) throws SQLException {
+        return () -> {};
+    }
+
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
     public void exposeRows(List<TableName> tables) throws SQLException {}
 

@@ -59,7 +59,7 @@ final class LocalReferences {
                                 + key.child() + " references it; drop that foreign key");
             } else {
                 target = key.parentColumns().stream().map(this::findNewName).toList();
-                attachActions.add(() -> createUniqueIndex(target));
+                attachActions.add(() -> SchemaObjects.createReferencedIndex(dialect, name, target));
             }
             SqlConsumer<List<String>> attachKey = dialect.getSchemaStatements().detachForeignKey(key);
             attachActions.add(() -> attachKey.accept(target));
@@ -105,13 +105,5 @@ final class LocalReferences {
                 .map(column -> column.column().name())
                 .findFirst()
                 .orElse(previousName);
-    }
-
-    private void createUniqueIndex(List<String> columns) throws SQLException {
-        if (!dialect.readCatalog().getTable(name).hasUniqueIndex(columns)) {
-            dialect.getSession()
-                    .executeSql(
-                            SchemaObjects.defineReferencedIndex(name, columns).formatCreateStatement(name));
-        }
     }
 }

@@ -41,6 +41,7 @@ public final class Migration {
     private final Schema schema;
     private final SchemaObjects objects;
     private final TableRemovals removals;
+    private final TableReloads reloads;
     private final List<TableMapping> mappings = new ArrayList<>();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
@@ -60,6 +61,7 @@ public final class Migration {
         session = dialect.getSession();
         statements = dialect.getSchemaStatements();
         objects = new SchemaObjects(dialect, schema);
+        reloads = new TableReloads(dialect, mappings);
     }
 
     /** Returns whether a table or column of the stored schema was missing, so that its values are missing now. */
@@ -105,7 +107,7 @@ public final class Migration {
         }
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
-            new TableSetMigration(dialect, objects).migrateTables(catalog, stored, removals, mappings);
+            new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
         }
         for (TableMapping mapping : mappings) {
             if (mapping.previous() != null) {
@@ -188,6 +190,7 @@ public final class Migration {
             statements.exposeRows(
                     schema.tables().stream().map(dialect::getTableName).toList());
         }
+        reloads.restoreForeignKeys();
         LocalCatalog catalog = dialect.readCatalog();
         List<SchemaStatements.NewForeignKeys> additions = new ArrayList<>();
         for (int table = 0; table < schema.tables().size(); table++) {

@@ -59,9 +59,13 @@ final class SchemaObjects {
                 || table.indexes().stream().anyMatch(index -> index.name().startsWith(MARKER_PREFIX));
     }
 
-    /** Returns a unique index that {@link #dropObsoleteObjects} keeps for as long as a local foreign key needs it. */
-    static LocalIndex defineReferencedIndex(TableName table, List<String> columns) {
-        return new LocalIndex(formatName(INDEX_PREFIX, List.of(table, columns)), columns, true, false, false);
+    /** Creates a unique index, if there is none, that {@link #dropObsoleteObjects} keeps for as long as a local foreign key needs it. */
+    static void createReferencedIndex(Dialect dialect, TableName table, List<String> columns) throws SQLException {
+        if (!dialect.readCatalog().getTable(table).hasUniqueIndex(columns)) {
+            LocalIndex index =
+                    new LocalIndex(formatName(INDEX_PREFIX, List.of(table, columns)), columns, true, false, false);
+            dialect.getSession().executeSql(index.formatCreateStatement(table));
+        }
     }
 
     /** Drops the office's own unique indexes on {@code column}, which the migration creates again once the rows allow it. */

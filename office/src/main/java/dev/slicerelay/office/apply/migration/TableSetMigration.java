@@ -2,8 +2,6 @@ package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.office.apply.OfficeDatabaseException;
-import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -31,8 +29,10 @@ final class TableSetMigration {
     private final SqlSession session;
     private final SchemaStatements statements;
     private final SchemaObjects objects;
+    private final TableReloads reloads;
 
-    TableSetMigration(Dialect dialect, SchemaObjects objects) {
+    TableSetMigration(Dialect dialect, SchemaObjects objects, TableReloads reloads) {
+        this.reloads = reloads;
         this.dialect = dialect;
         this.objects = objects;
         session = dialect.getSession();
@@ -55,50 +55,9 @@ final class TableSetMigration {
             new LocalValues(dialect).saveWhere(table, local, "true");
             session.executeSql("DELETE FROM " + local.name().toSql());
         }
-        for (TableMapping mapping : mappings) {
-            if (mapping.reloaded() && mapping.previous() != null) {
-                new LocalValues(dialect).saveWhere(mapping.previous(), mapping.local(), "true");
-                deleteAllRows(mapping.local(), stored, mappings);
-            }
-        }
+        reloads.emptyTables(stored);
         renameSavedValues(mappings);
         renameTables(mappings);
-    }
-
-    private void deleteAllRows(LocalTable table, Schema stored, List<TableMapping> mappings) throws SQLException {
-        for (LocalCatalog.LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(table.name())) {
-            if (session.hasRows("SELECT 1 FROM " + key.child().toSql() + " c JOIN "
-                    + table.name().toSql() + " p ON " + key.formatJoin("c"))) {
-                throw new OfficeDatabaseException("the key of table " + table.name()
-                        + " has changed at the source, so all its rows must be replaced, but rows of table "
-                        + key.child()
-                        + " reference them; drop that foreign key");
-            }
-        }
-        dialect.getRowStatements()
-                .runGuarded(
-                        table.hasTriggers() ? bindKeptTables(stored, mappings) : List.of(),
-                        () -> session.executeSql("DELETE FROM " + table.name().toSql()));
-    }
-
-    /** Binds the tables that keep their rows to the {@code stored} schema, except those that lack one of its columns. */
-    private List<BoundTable> bindKeptTables(Schema stored, List<TableMapping> mappings) {
-        List<BoundTable> tables = new ArrayList<>();
-        for (TableMapping mapping : mappings) {
-            Table previous = mapping.previous();
-            if (previous != null
-                    && !mapping.reloaded()
-                    && previous.columns().stream()
-                            .allMatch(column ->
-                                    mapping.local().findColumn(column.name()).isPresent())) {
-                tables.add(new BoundTable(
-                        stored,
-                        stored.tables().indexOf(previous),
-                        mapping.local(),
-                        dialect.getRowStatements().getCodec()));
-            }
-        }
-        return tables;
     }
 
     /** Dropping or reloading a table drops its foreign keys, which alters the tables at their other ends too. */

@@ -11,6 +11,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -157,18 +158,39 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException {
-        String options = session.queryList(
+        DroppedKey dropped = dropLocalKey(key);
+        return parentColumns -> alterTable(key.child(), dropped.formatAddition(parentColumns, ""));
+    }
+
+    @Override
+    public SqlSession.SqlAction suspendForeignKey(LocalForeignKey key) throws SQLException {
+        DroppedKey dropped = dropLocalKey(key);
+        return () -> {
+            if (dialect.runInSavepoint(() -> alterTable(key.child(), dropped.formatAddition(key.parentColumns(), "")))
+                    != null) {
+                alterTable(key.child(), dropped.formatAddition(key.parentColumns(), " NOT VALID"));
+            }
+        };
+    }
+
+    private record DroppedKey(LocalForeignKey key, String options, String commentStatement) {
+        String formatAddition(List<String> parentColumns, String extraOptions) {
+            return "ADD CONSTRAINT " + SqlText.quoteName(key.name()) + " FOREIGN KEY ("
+                    + SqlText.quoteNames(key.childColumns()) + ") REFERENCES "
+                    + key.parent().toSql() + " (" + SqlText.quoteNames(parentColumns) + ")" + options + extraOptions
+                    + commentStatement;
+        }
+    }
+
+    private DroppedKey dropLocalKey(LocalForeignKey key) throws SQLException {
+        DroppedKey dropped = session.queryList(
                         SqlText.loadResource("postgres/foreign-key-options"),
-                        result -> result.getString(1),
+                        result -> new DroppedKey(key, result.getString(1), result.getString(2)),
                         key.child().toSql(),
                         key.name())
                 .getFirst();
         dropForeignKey(key.child(), key.name());
-        return parentColumns -> alterTable(
-                key.child(),
-                "ADD CONSTRAINT " + SqlText.quoteName(key.name()) + " FOREIGN KEY ("
-                        + SqlText.quoteNames(key.childColumns()) + ") REFERENCES "
-                        + key.parent().toSql() + " (" + SqlText.quoteNames(parentColumns) + ")" + options);
+        return dropped;
     }
 
     @Override

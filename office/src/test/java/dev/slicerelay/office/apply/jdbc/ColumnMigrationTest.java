@@ -213,6 +213,53 @@ class ColumnMigrationTest extends OfficeTestBase {
                 .containsExactlyInAnyOrder("s1|1", "s2|null");
     }
 
+    @Test
+    void localChildrenSurviveANewKeyThatReplacesAllRows() throws SQLException {
+        selectSchema("item: id integer");
+        office.reconcileRows("item|1", "item|2");
+        addNote(1);
+        selectSchema("item: id integer; code text key");
+
+        office.reconcileRows("item|1|a", "item|3|c");
+        office.deliverChanges("-item|a", "-item|c");
+
+        assertThat(office.queryRows("SELECT code FROM note JOIN item ON id = item_id"))
+                .containsExactly("a");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|a");
+    }
+
+    @Test
+    void localChildOfARowThatLeavesDoesNotPreventANewKey() throws SQLException {
+        selectSchema("item: id integer");
+        office.reconcileRows("item|1", "item|2");
+        addNote(1);
+        selectSchema("item: id integer; code text key");
+
+        office.reconcileRows("item|2|b");
+        office.executeSql("INSERT INTO note VALUES (2, 2)");
+        office.deliverChanges("-item|b");
+
+        assertThat(office.queryRows("SELECT * FROM note")).containsExactly("1|1", "2|2");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|b");
+    }
+
+    @Test
+    void ownTablesWithAForeignKeyFollowANewKey() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE item (id integer PRIMARY KEY)",
+                "CREATE TABLE part (id integer PRIMARY KEY, item_id integer REFERENCES item ON DELETE CASCADE)");
+        String part = "part: id integer; item_id integer > item.id";
+        office.setSchema(TestSchemas.parseSchema("item: id integer", part));
+        office.reconcileRows("item|1", "item|2", "item|3", "part|1|1", "part|2|2", "part|3|3");
+        office.addRefusal("item", "INSERT", "new.id = 3");
+        office.setSchema(TestSchemas.parseSchema("item: id integer unique; code text key", part));
+
+        office.reconcileRows("item|1|a", "item|3|c", "part|1|1", "part|3|3");
+
+        assertThat(office.queryRows("SELECT * FROM part")).containsExactly("1|1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|c", "HELD part|3");
+    }
+
     private void addNote(int id) throws SQLException {
         office.executeSql(
                 "CREATE TABLE note (item_id integer REFERENCES item (id) ON DELETE CASCADE, other_id integer REFERENCES item)",
