@@ -10,6 +10,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Measurements that the design started from](starting-measurements.md)
 - [Capture format: row images or keys](capture-format.md)
 - [Horizons, catalog states and batch reads](capture-horizons.md)
+- [One history after a failover of the source](source-failover.md)
+- [Lost and pinned journal records](journal-integrity.md)
 - [The cost of a transaction that stays open](open-transaction.md)
 - [Locking a table for a trigger change](trigger-lock.md)
 - [Hiding secrets from pg_read_all_data](source-secrets.md)
