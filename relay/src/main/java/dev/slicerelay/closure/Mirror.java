@@ -45,7 +45,7 @@ public final class Mirror implements Slices, AutoCloseable {
     private final List<Stage> stages;
     private final BatchWriter writer;
     private final GraphBindings bindings;
-    private final ChangeSet emptyChangeSet;
+
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile Definition definition;
@@ -63,7 +63,6 @@ public final class Mirror implements Slices, AutoCloseable {
         stages = builder.buildStages();
         bindings = builder.getBindings();
         writer = new BatchWriter(tables, storage.getWorkers());
-        emptyChangeSet = new PackedChangeSet(storage.createSpillArray(), new int[0]);
     }
 
     /** Replaces the store in {@code directory}, which must not be open, with an empty one that awaits its load. */
@@ -138,7 +137,7 @@ public final class Mirror implements Slices, AutoCloseable {
         if (previousState == State.LOADING) {
             finishLoad();
         }
-        ChangeSet changes = previousState == State.WRITING ? finishBatch(position) : emptyChangeSet;
+        ChangeSet changes = previousState == State.WRITING ? finishBatch(position) : ChangeSet.EMPTY;
         storage.commitBatch(position);
         state = State.COMMITTED;
         return changes;
@@ -163,13 +162,13 @@ public final class Mirror implements Slices, AutoCloseable {
         stages.forEach(Stage::propagateChanges);
         SpillArray entries = storage.createSpillArray();
         try {
-            PackedChangeSet.collectEntries(tables, entries, storage.getWorkers());
+            return new ChangeSetBuilder(tables, storage, offices.getSlotLimit(), entries)
+                    .buildChangeSet(offices.commitBatch());
         } finally {
             if (entries.isSpilled()) {
                 spilledChangeSets.add(new SpilledEntries(position.horizon(), entries));
             }
         }
-        return new PackedChangeSet(entries, offices.commitBatch());
     }
 
     private void toggleOffices() {
@@ -184,7 +183,7 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     /**
-     * Allows the reuse of the row ids, set ids and change sets that are needed only before {@code graphHorizon}, and of
+     * Allows the reuse of the row ids and change sets that are needed only before {@code graphHorizon}, and of
      * the addresses that are needed only before {@code imageHorizon}.
      *
      * @throws MalformedDataException if any thread has read a damaged image

@@ -7,33 +7,30 @@ import org.jspecify.annotations.Nullable;
 
 /** One horizon's changes, linked to the next horizon. */
 final class Batch {
-    private static final long BYTES_PER_ENTRY = 32;
 
     private final Position position;
-    private final ChangeIndex index;
-    private final long byteCount;
+    private final ChangeSet changes;
     private final long publishedNanos;
     private final int[] toggledSlots;
     private volatile @Nullable Batch next;
 
-    Batch(Position position, ChangeSet changes, Slices slices, long publishedNanos) {
+    Batch(Position position, ChangeSet changes, long publishedNanos) {
         this.position = position;
         this.publishedNanos = publishedNanos;
         toggledSlots = changes.getToggledSlots();
-        index = new ChangeIndex(changes, slices);
-        byteCount = BYTES_PER_ENTRY * changes.size() + index.computeByteCount();
+        this.changes = changes;
     }
 
     Position getPosition() {
         return position;
     }
 
-    ChangeIndex getIndex() {
-        return index;
+    ChangeSet getChanges() {
+        return changes;
     }
 
     long getByteCount() {
-        return byteCount;
+        return changes.getByteCount();
     }
 
     long getPublishedNanos() {

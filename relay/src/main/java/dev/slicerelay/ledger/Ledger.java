@@ -83,12 +83,7 @@ public final class Ledger {
         this.options = options;
         schema = slices.getDefinition().getOfficeSchema();
         window = new BatchWindow(
-                new Batch(
-                        position,
-                        new EmptyChangeSet(),
-                        slices,
-                        options.nanoClock().getAsLong()),
-                options.windowRetention());
+                new Batch(position, ChangeSet.EMPTY, options.nanoClock().getAsLong()), options.windowRetention());
         log = new MembershipLog(directory, storeId, position, options);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
@@ -171,8 +166,7 @@ public final class Ledger {
                     }
                 },
                 options.fileExecutor());
-        window.appendBatch(
-                new Batch(position, changes, slices, options.nanoClock().getAsLong()));
+        window.appendBatch(new Batch(position, changes, options.nanoClock().getAsLong()));
         onPublished.run();
     }
 
@@ -275,7 +269,7 @@ public final class Ledger {
                 slot != Slices.NOT_FOUND
                         && next != null
                         && !next.togglesOffice(slot)
-                        && next.getIndex().estimateEntryCount(slot) == 0;
+                        && next.getChanges().countEntries(slot) == 0;
                 next = next.getNext()) {
             batch = next;
         }

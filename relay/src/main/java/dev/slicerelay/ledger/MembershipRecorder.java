@@ -1,13 +1,14 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.ChangeSet.Side;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,27 +26,24 @@ final class MembershipRecorder {
     private final Slices slices;
     private final ChangeSet changes;
     private final long horizon;
-    private final int slotLimit;
+
     private final LogEvent.Kind kind;
     private final long[] offices;
-    private final long[] excluded;
-    private int lastOldSet = OfficeSets.EMPTY;
-    private int lastNewSet = OfficeSets.EMPTY;
-    private BitSet lastRecipients = new BitSet();
+    private final long[][] windowOffices = new long[WINDOW_SIZE + 2 * ChangeSet.BLOCK_SIZE][];
+    private int firstWindowEntry;
     private int lastTable = -1;
     private int newPartitionCount;
     private BitSet sharedRecipients = new BitSet();
 
     private MembershipRecorder(
             MembershipLog log, Slices slices, int slotLimit, ChangeSet changes, long horizon, LogEvent.Kind kind) {
-        this.slotLimit = slotLimit;
+
         this.log = log;
         this.slices = slices;
         this.changes = changes;
         this.horizon = horizon;
         this.kind = kind;
         offices = new long[slotLimit / Long.SIZE + 1];
-        excluded = new long[offices.length];
     }
 
     static void recordBatch(MembershipLog log, Slices slices, int slotLimit, Position position, ChangeSet changes) {
@@ -76,10 +74,10 @@ final class MembershipRecorder {
     }
 
     private static void prefetchWindow(Slices slices, ChangeSet changes, int start, int end) {
-        changes.prefetchSets(slices.getSets(), start, end);
+
         long[] addresses = new long[end - start];
         for (int entry = start; entry < end; entry++) {
-            if (changes.getOldSet(entry) != changes.getNewSet(entry)) {
+            if (changes.getOldAddress(entry) == changes.getNewAddress(entry)) {
                 addresses[entry - start] = changes.getOldAddress(entry);
             }
         }
@@ -95,6 +93,7 @@ final class MembershipRecorder {
         Table definition = slices.getDefinition().schema().getTable(table);
         RowImages images = slices.getImages();
         RowReader reader = new RowReader(definition.columns());
+        readWindowOffices(start, end);
         boolean hasWindowUnion = false;
         for (int entry = start; entry < end; entry++) {
             BitSet recipients = findRecipients(entry);
@@ -114,8 +113,7 @@ final class MembershipRecorder {
                 log.appendEvent(event, recipients, null);
             } else {
                 if (!hasWindowUnion) {
-                    BitSet union = new MembershipRecorder(log, slices, slotLimit, changes, horizon, kind)
-                            .computeRecipientUnion(entry, end);
+                    BitSet union = computeRecipientUnion(entry, end);
                     union.or(sharedRecipients);
                     sharedRecipients = union;
                     hasWindowUnion = true;
@@ -138,22 +136,31 @@ final class MembershipRecorder {
 
     /** Returns the offices for which the entry is an event, or null if none. They are left in {@code offices} too. */
     private @Nullable BitSet findRecipients(int entry) {
-        int oldSet = changes.getOldSet(entry);
-        int newSet = changes.getNewSet(entry);
-        if (oldSet == newSet || changes.getOldAddress(entry) == RowImages.ABSENT) {
+        long[] words = windowOffices[entry - firstWindowEntry];
+        if (words == null || changes.getOldAddress(entry) == RowImages.ABSENT) {
             return null;
         }
-        if (oldSet != lastOldSet || newSet != lastNewSet) {
-            lastOldSet = oldSet;
-            lastNewSet = newSet;
-            slices.getSets().copyWords(kind == LogEvent.Kind.GAIN ? newSet : oldSet, offices);
-            slices.getSets().copyWords(kind == LogEvent.Kind.GAIN ? oldSet : newSet, excluded);
-            for (int word = 0; word < offices.length; word++) {
-                offices[word] &= ~excluded[word];
-            }
-            offices[offices.length - 1] &= (1L << slotLimit) - 1;
-            lastRecipients = BitSet.valueOf(offices);
+        System.arraycopy(words, 0, offices, 0, offices.length);
+        return BitSet.valueOf(words);
+    }
+
+    private void readWindowOffices(int start, int end) {
+        Arrays.fill(windowOffices, null);
+        firstWindowEntry = start - start % ChangeSet.BLOCK_SIZE;
+        Side side = kind == LogEvent.Kind.GAIN ? Side.AFTER : Side.BEFORE;
+        Side otherSide = kind == LogEvent.Kind.GAIN ? Side.BEFORE : Side.AFTER;
+        for (int first = firstWindowEntry; first < end; first += ChangeSet.BLOCK_SIZE) {
+            int block = first / ChangeSet.BLOCK_SIZE;
+            int firstIndex = first - firstWindowEntry;
+            changes.scanMasks(side, block, (slot, mask) -> {
+                for (long events = mask & ~changes.getMask(otherSide, block, slot); events != 0; events &= events - 1) {
+                    int index = firstIndex + Long.numberOfTrailingZeros(events);
+                    if (windowOffices[index] == null) {
+                        windowOffices[index] = new long[offices.length];
+                    }
+                    windowOffices[index][slot / Long.SIZE] |= 1L << slot;
+                }
+            });
         }
-        return lastRecipients.isEmpty() ? null : lastRecipients;
     }
 }

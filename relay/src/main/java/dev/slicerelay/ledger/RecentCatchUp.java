@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.store.RowImages;
 import java.util.BitSet;
@@ -27,9 +28,9 @@ final class RecentCatchUp {
         changes.writeDifference(this::scanBatch, this::writeChange);
     }
 
-    private void scanBatch(Batch batch, ChangeIndex.RowChangeConsumer consumer) {
+    private void scanBatch(Batch batch, ChangeSet.RowChangeConsumer consumer) {
         long horizon = batch.getPosition().horizon();
-        batch.getIndex().scanChanges(view.getSlot(), (table, row, oldAddress, newAddress) -> {
+        batch.getChanges().scanChanges(view.getSlot(), (table, row, oldAddress, newAddress) -> {
             if (skippedTables.get(table)) {
                 return;
             }

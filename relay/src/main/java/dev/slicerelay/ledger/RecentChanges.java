@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.model.Position;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class RecentChanges implements AutoCloseable {
         for (Batch batch = last.getNext();
                 batch != null && batch.getPosition().horizon() <= endHorizon;
                 batch = batch.getNext()) {
-            int count = batch.getIndex().estimateEntryCount(slot);
+            int count = batch.getChanges().countEntries(slot);
             if (count > largestEntryCount) {
                 largestEntryCount = count;
                 largestIndex = batches.size();
@@ -56,7 +57,7 @@ public final class RecentChanges implements AutoCloseable {
         long endHorizon = Long.MAX_VALUE;
         for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
             if (batch.getPosition().horizon() >= minEndHorizon
-                    && batch.getIndex().estimateEntryCount(slot) > largeEntryCount) {
+                    && batch.getChanges().countEntries(slot) > largeEntryCount) {
                 endHorizon = batch.getPosition().horizon();
             }
         }
@@ -89,13 +90,12 @@ public final class RecentChanges implements AutoCloseable {
      * Writes the net change: each row's first old version against its last new one. Only the smaller batches go through a
      * map. The largest is streamed, so a reassignment costs one pass and yields the same row groups for every office.
      */
-    void writeDifference(ChangeIndex.RowChangeConsumer consumer) {
-        writeDifference((batch, changes) -> batch.getIndex().scanChanges(slot, changes), consumer);
+    void writeDifference(ChangeSet.RowChangeConsumer consumer) {
+        writeDifference((batch, changes) -> batch.getChanges().scanChanges(slot, changes), consumer);
     }
 
     /** Writes the net change of what {@code scanner} visits in each batch. */
-    void writeDifference(
-            BiConsumer<Batch, ChangeIndex.RowChangeConsumer> scanner, ChangeIndex.RowChangeConsumer consumer) {
+    void writeDifference(BiConsumer<Batch, ChangeSet.RowChangeConsumer> scanner, ChangeSet.RowChangeConsumer consumer) {
         Long2ObjectOpenHashMap<NetChange> merged = new Long2ObjectOpenHashMap<>();
         for (int index = 0; index < batches.size(); index++) {
             boolean afterLargest = index > largestIndex;

@@ -1,6 +1,6 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.store.OfficeSets;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.ArrayContainer;
@@ -24,7 +24,7 @@ final class SharedRange {
     SharedRange(SliceView view, int table, int firstRow) {
         this.firstRow = firstRow;
         SliceView.StoredRange stored = view.readStoredRange(table, firstRow);
-        rowsBySlot = invertSets(view.getSets(), stored);
+        rowsBySlot = invertSets(stored);
         long memberCount = 0;
         long containerBytes = 0;
         for (int slot = 0; slot < rowsBySlot.length; slot++) {
@@ -47,24 +47,24 @@ final class SharedRange {
             buckets[index] = bucket;
             hashes[index] = hash;
         });
+        long[] emptySet = new long[rowsBySlot.length / Long.SIZE];
         for (int index = 0; index < hashCount; index++) {
-            if (stored.sets()[index] != OfficeSets.EMPTY) {
+            if (!Arrays.equals(stored.sets()[index], emptySet)) {
                 hasher.accept(index, stored.addresses()[index]);
             }
         }
         hasher.flushRows();
     }
 
-    private static @Nullable Container[] invertSets(OfficeSets officeSets, SliceView.StoredRange stored) {
-        int[] sets = stored.sets();
-        long[] words = new long[Math.ceilDiv(stored.slotLimit(), Long.SIZE)];
-        @Nullable Container[] containers = new Container[Long.SIZE * words.length];
+    private static @Nullable Container[] invertSets(SliceView.StoredRange stored) {
+        long[][] sets = stored.sets();
+        @Nullable Container[] containers = new Container[Long.SIZE * Math.ceilDiv(stored.slotLimit(), Long.SIZE)];
         for (int end = 0; end < sets.length; ) {
             int start = end;
-            while (end < sets.length && sets[end] == sets[start]) {
+            while (end < sets.length && Arrays.equals(sets[end], sets[start])) {
                 end++;
             }
-            officeSets.copyWords(sets[start], words);
+            long[] words = sets[start];
             for (int word = 0; word < words.length; word++) {
                 for (long members = words[word]; members != 0; members &= members - 1) {
                     int slot = word * Long.SIZE + Long.numberOfTrailingZeros(members);

@@ -86,7 +86,7 @@ final class SliceHasher {
             for (Batch batch = pin.getBatch().getNext();
                     batch != null && batch.getPosition().horizon() <= changedAfterHorizon;
                     batch = batch.getNext()) {
-                batch.getIndex()
+                batch.getChanges()
                         .scanChanges(
                                 view.getSlot(),
                                 (table, row, _, _) -> changedRows.get(table).add(row));

@@ -3,7 +3,6 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -37,9 +36,9 @@ public final class SliceView implements AutoCloseable {
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
 
-    /** The office set and the address of consecutive row ids. */
+    /** The slot bitmap and the address of consecutive row ids. Rows with one set share its bitmap. */
     @SuppressWarnings("ArrayRecordComponent")
-    record StoredRange(int[] sets, long[] addresses, int slotLimit) {}
+    record StoredRange(long[][] sets, long[] addresses, int slotLimit) {}
 
     SliceView(
             Slices slices,
@@ -75,10 +74,6 @@ public final class SliceView implements AutoCloseable {
 
     BatchWindow.Pin getPin() {
         return pin;
-    }
-
-    OfficeSets getSets() {
-        return slices.getSets();
     }
 
     /** Returns the number of ranges of row ids in which the slice may have rows of {@code table}. */
@@ -131,9 +126,16 @@ public final class SliceView implements AutoCloseable {
     /** Reads the range that starts at {@code firstRow} for all offices, and at the head instead of the view's horizon. */
     StoredRange readStoredRange(int table, int firstRow) {
         return readStore(() -> {
-            int[] sets = new int[Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow)];
+            long[][] sets = new long[Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - firstRow)][];
             long[] addresses = new long[sets.length];
-            Arrays.setAll(sets, index -> slices.getSet(table, firstRow + index));
+            Int2ObjectOpenHashMap<long[]> bitmaps = new Int2ObjectOpenHashMap<>();
+            Arrays.setAll(
+                    sets,
+                    index -> bitmaps.computeIfAbsent(slices.getSet(table, firstRow + index), (int set) -> {
+                        long[] words = new long[Math.ceilDiv(slices.getSlotLimit(), Long.SIZE)];
+                        slices.getSets().copyWords(set, words);
+                        return words;
+                    }));
             Arrays.setAll(addresses, index -> slices.getAddress(table, firstRow + index));
             return new StoredRange(sets, addresses, slices.getSlotLimit());
         });
@@ -193,7 +195,7 @@ public final class SliceView implements AutoCloseable {
 
     private void updateOverlays() {
         for (Batch batch = lastOverlaidBatch.getNext(); batch != null; batch = batch.getNext()) {
-            batch.getIndex().scanChanges(slot, (table, row, oldAddress, _) -> {
+            batch.getChanges().scanChanges(slot, (table, row, oldAddress, _) -> {
                 Overlay overlay = getOverlay(table);
                 if (overlay.rows().checkedAdd(row) && oldAddress != RowImages.ABSENT) {
                     overlay.addresses().put(row, oldAddress);

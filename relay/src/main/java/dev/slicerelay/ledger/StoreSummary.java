@@ -39,7 +39,7 @@ public final class StoreSummary implements AutoCloseable {
         void accept(byte[] key, long hash, BitSet slots);
     }
 
-    /** Receives a row that a batch changed for {@code concerned}, and the offices that had it before. */
+    /** Receives a row that a batch changed for {@code concerned}, and those of them that had it before. */
     @FunctionalInterface
     interface ChangeConsumer {
         void accept(int table, byte[] key, long horizon, BitSet concerned, BitSet holders);
@@ -96,7 +96,7 @@ public final class StoreSummary implements AutoCloseable {
         long entryCount = 0;
         while (true) {
             positions.addFirst(batch.getPosition());
-            ChangeSet changes = batch.getIndex().getChanges();
+            ChangeSet changes = batch.getChanges();
             Batch previous = window.findBatch(batch.getPosition().horizon() - 1);
             entryCount += changes.size();
             if (previous == null
@@ -115,20 +115,18 @@ public final class StoreSummary implements AutoCloseable {
 
     private byte[] encodeChanges(Slices slices, ChangeSet changes) {
         ByteWriter output = new ByteWriter();
-        for (int entry = 0;
-                entry < changes.size()
-                        && changes.getTable(entry) < schema.tables().size();
-                entry++) {
-            BitSet holders = copySlots(slices, changes.getOldSet(entry));
-            output.writeVarint(changes.getTable(entry));
-            output.writeBytes(slices.readKey(changes.getTable(entry), changes.getRow(entry)));
-            writeSlots(
-                    findConcerned(
-                            holders,
-                            copySlots(slices, changes.getNewSet(entry)),
-                            changes.getOldAddress(entry) != changes.getNewAddress(entry)),
-                    output);
-            writeSlots(holders, output);
+        int entryCount = changes.findEntry(0, ChangeSet.packRow(schema.tables().size(), 0));
+        for (int first = 0; first < entryCount; first += ChangeSet.BLOCK_SIZE) {
+            BitSet[] holders = changes.readOffices(ChangeSet.Side.BEFORE, first / ChangeSet.BLOCK_SIZE);
+            BitSet[] concerned = changes.readOffices(ChangeSet.Side.AFTER, first / ChangeSet.BLOCK_SIZE);
+            for (int index = 0; index < Math.min(ChangeSet.BLOCK_SIZE, entryCount - first); index++) {
+                int table = changes.getTable(first + index);
+                output.writeVarint(table);
+                output.writeBytes(slices.readKey(table, changes.getRow(first + index)));
+                concerned[index].or(holders[index]);
+                writeSlots(concerned[index], output);
+                writeSlots(holders[index], output);
+            }
         }
         return output.toByteArray();
     }

@@ -1,8 +1,7 @@
 package dev.slicerelay.store;
 
 /**
- * Immutable sets of office slots by id. Thread-safe and lock-free. An id stays valid until the horizons at which a row
- * had it are released.
+ * Immutable sets of office slots by id. Thread-safe and lock-free. An id stays valid until the next batch is committed.
  */
 public interface OfficeSets {
     int EMPTY = 0;

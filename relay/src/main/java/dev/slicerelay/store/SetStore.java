@@ -3,7 +3,6 @@ package dev.slicerelay.store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 
 /**
  * Reference-counted immutable office sets. A set of one office is encoded in its id. A larger set is a block that holds a
@@ -22,12 +21,11 @@ public final class SetStore implements OfficeSets {
     private final BlockHeap heap;
     private final RetirementQueue retired;
     private final Scalar wordCount;
-    private final LongSupplier committedHorizon;
+
     private final BlockAllocator reclaimer;
     private long reclaimCount;
 
-    SetStore(PagedMemory memory, LongSupplier committedHorizon) {
-        this.committedHorizon = committedHorizon;
+    SetStore(PagedMemory memory) {
         heap = new BlockHeap(memory);
         reclaimer = heap.createAllocator();
         retired = new RetirementQueue(memory);
@@ -173,7 +171,7 @@ public final class SetStore implements OfficeSets {
     /** Drops a reference. A set without references stays readable, but must not be retained again. */
     public void releaseSet(int set) {
         if (set >= FIRST_STORED_SET && heap.addInt(set - FIRST_STORED_SET, 0, -1) == 0) {
-            retired.addItem(toRetiredItem(set), committedHorizon.getAsLong());
+            retired.addItem(toRetiredItem(set), 0);
         }
     }
 
@@ -198,9 +196,9 @@ public final class SetStore implements OfficeSets {
             }
         }
         if (!retiredItems.isEmpty()) {
-            long horizon = committedHorizon.getAsLong();
+
             synchronized (retired) {
-                retiredItems.forEach((long item) -> retired.addItem(item, horizon));
+                retiredItems.forEach((long item) -> retired.addItem(item, 0));
             }
         }
     }
@@ -211,10 +209,11 @@ public final class SetStore implements OfficeSets {
         return ((long) getByteCount(heap.getInt(block, 1)) << 32) | block;
     }
 
-    /** Frees the sets that are needed only before {@code horizon}. */
-    void reclaimSets(long horizon) {
+    /** Frees the sets without references. No horizon needs them, because a change set has no set ids. */
+    void reclaimSets() {
         reclaimCount++;
-        retired.drainItems(horizon, Long.MAX_VALUE, item -> reclaimer.freeBlock((int) item, (int) (item >>> 32)));
+        retired.drainItems(
+                Long.MAX_VALUE, Long.MAX_VALUE, item -> reclaimer.freeBlock((int) item, (int) (item >>> 32)));
     }
 
     /** Returns a number that changes before any set id is reused. */

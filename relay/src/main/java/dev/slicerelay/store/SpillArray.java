@@ -3,6 +3,7 @@ package dev.slicerelay.store;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -21,13 +22,21 @@ import org.jspecify.annotations.Nullable;
  * with a check value beside each element. One thread writes it; after publication, any thread may read it.
  */
 public final class SpillArray implements AutoCloseable {
+    /** An array that is never written. */
+    public static final SpillArray EMPTY = new SpillArray(Path.of(""));
+
     static final String FILE_PREFIX = "spill-";
     private static final int PART_LENGTH = 1 << 22;
     private static final int FILE_BYTES = 2 * PART_LENGTH * Long.BYTES;
 
+    /** The heap part has pages, so that growth copies little and allocates no huge array. */
+    private static final int PAGE_SHIFT = 15;
+
+    private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
+
     private final Path directory;
     private final List<MemorySegment> files = new ArrayList<>();
-    private long[] heapPart = new long[0];
+    private long[][] pages = {new long[0]};
     private @Nullable Arena arena;
     private long size;
 
@@ -45,9 +54,15 @@ public final class SpillArray implements AutoCloseable {
 
     /** Grows the array. The new elements must be written before they are read. */
     public void growTo(long newSize) {
-        if (newSize > heapPart.length && heapPart.length < PART_LENGTH) {
-            heapPart =
-                    Arrays.copyOf(heapPart, (int) Math.min(PART_LENGTH, Math.max(newSize, 2L * heapPart.length + 16)));
+        if (newSize > pages[0].length && pages[0].length < PAGE_LENGTH) {
+            pages[0] = Arrays.copyOf(pages[0], (int) Math.min(PAGE_LENGTH, Math.max(newSize, size + size / 2 + 16)));
+        }
+        int oldPageCount = pages.length;
+        if (newSize > (long) oldPageCount * PAGE_LENGTH && oldPageCount < PART_LENGTH / PAGE_LENGTH) {
+            pages = Arrays.copyOf(pages, (int) Math.ceilDiv(Math.min(PART_LENGTH, newSize), PAGE_LENGTH));
+            for (int page = oldPageCount; page < pages.length; page++) {
+                pages[page] = new long[PAGE_LENGTH];
+            }
         }
         while (newSize > (files.size() + 1L) * PART_LENGTH) {
             files.add(mapFile());
@@ -60,9 +75,19 @@ public final class SpillArray implements AutoCloseable {
         set(size - 1, value);
     }
 
+    /** Appends {@code values} and returns the index of the first. */
+    public long addAll(LongArrayList values) {
+        long start = size;
+        growTo(start + values.size());
+        for (int index = 0; index < values.size(); index++) {
+            set(start + index, values.getLong(index));
+        }
+        return start;
+    }
+
     public void set(long index, long value) {
         if (index < PART_LENGTH) {
-            heapPart[(int) index] = value;
+            pages[(int) index >> PAGE_SHIFT][(int) index & (PAGE_LENGTH - 1)] = value;
         } else {
             MemorySegment file = files.get((int) (index / PART_LENGTH) - 1);
             file.setAtIndex(ValueLayout.JAVA_LONG, 2 * (index % PART_LENGTH), value);
@@ -72,8 +97,12 @@ public final class SpillArray implements AutoCloseable {
 
     public long get(long index) {
         if (index < PART_LENGTH) {
-            return heapPart[(int) index];
+            return pages[(int) index >> PAGE_SHIFT][(int) index & (PAGE_LENGTH - 1)];
         }
+        return readFileElement(index);
+    }
+
+    private long readFileElement(long index) {
         MemorySegment file = files.get((int) (index / PART_LENGTH) - 1);
         long value = file.getAtIndex(ValueLayout.JAVA_LONG, 2 * (index % PART_LENGTH));
         if (file.getAtIndex(ValueLayout.JAVA_LONG, 2 * (index % PART_LENGTH) + 1) != Hashing.addLong(index, value)) {

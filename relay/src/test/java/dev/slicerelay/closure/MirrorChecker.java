@@ -51,12 +51,36 @@ final class MirrorChecker {
                     oldStates.getOrDefault(key, ABSENT_STATE),
                     states.getOrDefault(key, ABSENT_STATE));
             if (!change.oldState().equals(change.newState())) {
-                expected.put(key, change);
+                expected.put(key, removeUnallocatedSlots(removeUnaffectedSlots(change)));
                 checkVersion(key, change, horizon);
             }
         }
         assertThat(decodeChanges(changeSet)).isEqualTo(expected);
         unreleasedBatches.add(new Batch(horizon, changeSet, expected));
+    }
+
+    /** A change set omits the offices that keep an unchanged row. */
+    private static Change removeUnaffectedSlots(Change change) {
+        String image = change.oldState().image();
+        if (!image.equals(change.newState().image())) {
+            return change;
+        }
+        BitSet losers = (BitSet) change.oldState().slots().clone();
+        BitSet gainers = (BitSet) change.newState().slots().clone();
+        losers.andNot(change.newState().slots());
+        gainers.andNot(change.oldState().slots());
+        return new Change(change.row(), new RowState(image, losers), new RowState(image, gainers));
+    }
+
+    /** A change set omits the slots that are not allocated yet. */
+    private Change removeUnallocatedSlots(Change change) {
+        int limit = mirror.getSlotLimit();
+        return new Change(
+                change.row(),
+                new RowState(
+                        change.oldState().image(), change.oldState().slots().get(0, limit)),
+                new RowState(
+                        change.newState().image(), change.newState().slots().get(0, limit)));
     }
 
     /** Checks and then discards the batches up to {@code horizon}. */
@@ -142,24 +166,40 @@ final class MirrorChecker {
             long newAddress = changes.getNewAddress(entry);
             Change change = new Change(
                     changes.getRow(entry),
-                    readState(oldAddress, changes.getOldSet(entry)),
-                    readState(newAddress, changes.getNewSet(entry)));
+                    readState(oldAddress, readOffices(changes, ChangeSet.Side.BEFORE, entry)),
+                    readState(newAddress, readOffices(changes, ChangeSet.Side.AFTER, entry)));
             assertThat(oldAddress == newAddress)
                     .isEqualTo(
                             change.oldState().image().equals(change.newState().image()));
             byte[] image = mirror.getImages().readImage(newAddress == ABSENT ? oldAddress : newAddress);
             decoded.put(RowKey.fromImage(mirror.getDefinition().schema(), changes.getTable(entry), image), change);
         }
+        for (int slot = 0; slot < mirror.getSlotLimit(); slot++) {
+            int office = slot;
+            assertThat(changes.countEntries(slot))
+                    .isEqualTo(decoded.values().stream()
+                            .filter(change -> change.oldState().slots().get(office)
+                                    || change.newState().slots().get(office))
+                            .count());
+        }
         return decoded;
+    }
+
+    private static BitSet readOffices(ChangeSet changes, ChangeSet.Side side, int entry) {
+        return changes.readOffices(side, entry / ChangeSet.BLOCK_SIZE)[entry % ChangeSet.BLOCK_SIZE];
     }
 
     private RowState readState(long address, int set) {
         long[] words = new long[8];
         mirror.getSets().copyWords(set, words);
+        return readState(address, BitSet.valueOf(words));
+    }
+
+    private RowState readState(long address, BitSet slots) {
         return new RowState(
                 address == ABSENT
                         ? ""
                         : HexFormat.of().formatHex(mirror.getImages().readImage(address)),
-                BitSet.valueOf(words));
+                slots);
     }
 }

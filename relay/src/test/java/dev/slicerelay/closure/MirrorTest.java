@@ -126,14 +126,17 @@ class MirrorTest {
     @Test
     void batchLargerThanTheHeapBufferSpills() {
         int rowCount = 2_200_000;
-        loadOffices(1);
-        IntStream.range(0, rowCount).forEach(id -> upsertRow(Entity.CUSTOMER, id, 0));
+        int officeCount = 2500;
+        loadOffices(officeCount);
+        IntStream.range(0, rowCount).forEach(id -> upsertRow(Entity.CUSTOMER, id, id % officeCount));
         ChangeSet changes = commitNext(mirror);
-        assertThat(changes.size()).isEqualTo(1 + rowCount);
+        assertThat(changes.size()).isEqualTo(officeCount + rowCount);
         for (int id = rowCount - 1; id >= 0; id -= 997) {
-            assertThat(mirror.getImages().readImage(changes.getNewAddress(1 + id)))
-                    .isEqualTo(encodeRow(id, 0, 0));
-            assertThat(mirror.getSets().containsOffice(changes.getNewSet(1 + id), 0))
+            assertThat(mirror.getImages().readImage(changes.getNewAddress(officeCount + id)))
+                    .isEqualTo(encodeRow(id, 0, id % officeCount));
+            int slot = mirror.findOfficeSlot(Integer.toString(id % officeCount));
+            assertThat(changes.readSelection(ChangeSet.Side.AFTER, slot, officeCount + id, officeCount + id + 1)
+                            .get(0))
                     .isTrue();
         }
         commitAndRelease();
@@ -286,10 +289,11 @@ class MirrorTest {
 
     private long hashChanges(ChangeSet changes) {
         long hash = 0;
-        long[] words = new long[5];
         for (int entry = 0; entry < changes.size(); entry++) {
             if (changes.getOldAddress(entry) != RowImages.ABSENT) {
-                mirror.getSets().copyWords(changes.getOldSet(entry), words);
+                int block = entry / ChangeSet.BLOCK_SIZE;
+                long[] words = new long[300];
+                changes.scanMasks(ChangeSet.Side.BEFORE, block, (slot, mask) -> words[slot] = mask);
                 hash += Hashing.addLong(
                         Hashing.hashBytes(mirror.getImages().readImage(changes.getOldAddress(entry))),
                         Arrays.hashCode(words));

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SetMultisetsTest {
     private final PagedMemory memory = new PagedMemory();
-    private final SetStore sets = new SetStore(memory, () -> 0);
+    private final SetStore sets = new SetStore(memory);
     private final SetMultisets multisets = new SetMultisets(new BlockHeap(memory), sets);
     private final BlockAllocator allocator = sets.getHeap().createAllocator();
     private final SetUnion union = new SetUnion(sets);

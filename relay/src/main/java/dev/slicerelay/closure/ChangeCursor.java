@@ -1,0 +1,75 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.closure.ChangeSet.Side;
+import dev.slicerelay.store.RowImages;
+
+/** Iterates over the entries of a {@link ChangeSet} that change one office's slice. Not thread-safe. */
+public final class ChangeCursor {
+    private final ChangeSet changes;
+    private final int slot;
+    private int block = -1;
+    private long beforeMask;
+    private long afterMask;
+    private int entry;
+    private long packedRow;
+
+    /** Starts at the office's first entry. */
+    public ChangeCursor(ChangeSet changes, int slot) {
+        this.changes = changes;
+        this.slot = slot;
+        moveTo(changes.countEntries(slot) == 0 ? changes.size() : 0);
+    }
+
+    /** Moves to the office's first entry from {@code minEntry} on. */
+    public void moveTo(int minEntry) {
+        for (entry = minEntry; entry < changes.size(); entry = (block + 1) * ChangeSet.BLOCK_SIZE) {
+            if (block != entry / ChangeSet.BLOCK_SIZE) {
+                block = entry / ChangeSet.BLOCK_SIZE;
+                beforeMask = changes.getMask(Side.BEFORE, block, slot);
+                afterMask = changes.getMask(Side.AFTER, block, slot);
+            }
+            long remaining = (beforeMask | afterMask) >>> entry;
+            if (remaining != 0) {
+                entry += Long.numberOfTrailingZeros(remaining);
+                packedRow = changes.getPackedRow(entry);
+                return;
+            }
+        }
+        packedRow = Long.MAX_VALUE;
+    }
+
+    public void moveToNext() {
+        moveTo(entry + 1);
+    }
+
+    public boolean hasEntry() {
+        return entry < changes.size();
+    }
+
+    public int getEntry() {
+        return entry;
+    }
+
+    /** Returns the entry's {@link ChangeSet#packRow}, or {@link Long#MAX_VALUE} after the last entry. */
+    public long getPackedRow() {
+        return packedRow;
+    }
+
+    public int getTable() {
+        return (int) (packedRow >>> 32);
+    }
+
+    public int getRow() {
+        return (int) packedRow;
+    }
+
+    /** Returns the version in the office's slice before the batch, or {@link RowImages#ABSENT}. */
+    public long getOldAddress() {
+        return (beforeMask & (1L << entry)) == 0 ? RowImages.ABSENT : changes.getOldAddress(entry);
+    }
+
+    /** Returns the version in the office's slice after the batch, or {@link RowImages#ABSENT}. */
+    public long getNewAddress() {
+        return (afterMask & (1L << entry)) == 0 ? RowImages.ABSENT : changes.getNewAddress(entry);
+    }
+}

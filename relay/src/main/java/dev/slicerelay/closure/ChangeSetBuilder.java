@@ -1,0 +1,110 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.Worker;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/** Turns the {@link TableChanges} of one batch into its {@link ChangeSet}, on several threads if they are large. */
+final class ChangeSetBuilder {
+    private static final int ENTRIES_PER_TASK = 128 * ChangeSet.BLOCK_SIZE;
+
+    private final List<TableGraph> tables;
+    private final Storage storage;
+    private final int slotLimit;
+
+    /** Its monitor guards it and {@link #entryCounts} while workers run. */
+    private final SpillArray words;
+
+    private final long[] entryCounts;
+
+    /** The change set is stored in {@code words}, which the caller closes. */
+    ChangeSetBuilder(List<TableGraph> tables, Storage storage, int slotLimit, SpillArray words) {
+        this.tables = tables;
+        this.storage = storage;
+        this.slotLimit = slotLimit;
+        this.words = words;
+        entryCounts = new long[slotLimit];
+    }
+
+    /** Returns the net changes, and clears those of the tables. */
+    ChangeSet buildChangeSet(int[] toggledSlots) {
+        List<TableGraph> touched =
+                tables.stream().filter(table -> table.changes.size() > 0).toList();
+        try (SpillArray order = storage.createSpillArray()) {
+            touched.forEach(table -> appendOrder(table, order));
+            int size = (int) order.size();
+            long[] descriptors = new long[Math.ceilDiv(size, ChangeSet.BLOCK_SIZE) * ChangeSet.DESCRIPTOR_LENGTH];
+            storage.getWorkers()
+                    .processRanges(
+                            size,
+                            ENTRIES_PER_TASK,
+                            (worker, start, end) -> writeBlocks(order, start, end, descriptors, worker));
+            touched.forEach(table -> table.changes.clear());
+            LongArrayList counts = new LongArrayList();
+            ChangeBlockWriter.writeSlotMap(entryCounts, slotLimit, counts);
+            return new ChangeSet(words, descriptors, size, slotLimit, words.addAll(counts), toggledSlots);
+        }
+    }
+
+    /** Appends the table and the index of each net change by row id. A row's rank among the changed rows replaces a sort. */
+    private void appendOrder(TableGraph table, SpillArray order) {
+        TableChanges changes = table.changes;
+        storage.getWorkers()
+                .processRanges(
+                        changes.size(), ENTRIES_PER_TASK, (_, start, end) -> removeUnchangedRows(table, start, end));
+        order.growTo(changes.rows.assignRanks((int) order.size()));
+        storage.getWorkers().processRanges(changes.size(), ENTRIES_PER_TASK, (_, start, end) -> {
+            for (int index = start; index < end; index++) {
+                int row = changes.getRow(index);
+                if (changes.rows.contains(row)) {
+                    order.set(changes.rows.getRank(row), ChangeSet.packRow(table.tableIndex, index));
+                }
+            }
+        });
+    }
+
+    private static void removeUnchangedRows(TableGraph table, int start, int end) {
+        TableChanges changes = table.changes;
+        IntArrayList unchangedRows = new IntArrayList();
+        for (int index = start; index < end; index++) {
+            int row = changes.getRow(index);
+            if (changes.getOldSet(index) == table.getSliceLayer().getSet(row)
+                    && changes.getOldAddress(index) == table.index.getAddress(row)) {
+                unchangedRows.add(row);
+            }
+        }
+        synchronized (changes.rows) {
+            unchangedRows.forEach((int row) -> changes.rows.remove(row));
+        }
+    }
+
+    private void writeBlocks(SpillArray order, int start, int end, long[] descriptors, Worker worker) {
+        OfficeSets sets = storage.getSets();
+        ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.prefetcher());
+        for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
+            for (int entry = first; entry < Math.min(end, first + ChangeSet.BLOCK_SIZE); entry++) {
+                addEntry(order.get(entry), writer);
+            }
+            writer.finishBlock();
+        }
+        synchronized (words) {
+            writer.copyBlocks(words, descriptors, start / ChangeSet.BLOCK_SIZE, entryCounts);
+        }
+    }
+
+    private void addEntry(long tableAndIndex, ChangeBlockWriter writer) {
+        TableGraph table = tables.get((int) (tableAndIndex >>> 32));
+        int index = (int) tableAndIndex;
+        int row = table.changes.getRow(index);
+        writer.addEntry(
+                ChangeSet.packRow(table.tableIndex, row),
+                table.changes.getOldAddress(index),
+                table.index.getAddress(row),
+                table.changes.getOldSet(index),
+                table.getSliceLayer().getSet(row));
+    }
+}
