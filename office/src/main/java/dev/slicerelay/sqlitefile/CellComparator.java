@@ -1,0 +1,110 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+
+/** Compares cells by their abbreviations, and reads their records only where those do not decide. */
+final class CellComparator {
+    private final KeyOrder order;
+    private final int keyFieldCount;
+    private final RecordReader leftReader = new RecordReader();
+    private final RecordReader rightReader = new RecordReader();
+
+    CellComparator(KeyOrder order) {
+        this.order = order;
+        keyFieldCount = order.getFieldCount();
+    }
+
+    int compareKeys(CellList left, int leftIndex, CellList right, int rightIndex) throws IOException {
+        return comparePrefixes(left, leftIndex, right, rightIndex, keyFieldCount);
+    }
+
+    int comparePrefixes(CellList left, int leftIndex, CellList right, int rightIndex, int fieldCount)
+            throws IOException {
+        long highKey = left.highKeys[leftIndex];
+        long otherHighKey = right.highKeys[rightIndex];
+        if (highKey != otherHighKey) {
+            return highKey < otherHighKey ? -1 : 1;
+        }
+        if (fieldCount == 0 || (fieldCount == 1 && KeyOrder.isExact(highKey))) {
+            return 0;
+        }
+        long lowKey = left.lowKeys[leftIndex];
+        long otherLowKey = right.lowKeys[rightIndex];
+        if (lowKey != otherLowKey) {
+            return lowKey < otherLowKey ? -1 : 1;
+        }
+        if (fieldCount == 2 && KeyOrder.isExact(highKey | lowKey)) {
+            return 0;
+        }
+        left.wrapKey(leftIndex, leftReader, fieldCount);
+        right.wrapKey(rightIndex, rightReader, fieldCount);
+        return order.compareRecords(leftReader, rightReader, fieldCount);
+    }
+
+    /**
+     * Searches the sorted {@code cells} from {@code fromIndex} to {@code toIndex} for the first {@code fieldCount}
+     * fields of a key. Returns the index of a match, or the complement of the insertion point. The cost grows with the
+     * distance from {@code fromIndex}.
+     */
+    int searchCells(CellList cells, int fromIndex, int toIndex, CellList keys, int keyIndex, int fieldCount)
+            throws IOException {
+        long highKey = keys.highKeys[keyIndex];
+        int low = skipSmallerKeys(cells, fromIndex, toIndex, highKey, keys.lowKeys[keyIndex]);
+        if (low == toIndex || cells.highKeys[low] != highKey) {
+            return ~low;
+        }
+        int high = toIndex;
+        for (int step = 0; low < high; ) {
+            int probe = low + Math.min(step, (high - low) >>> 1);
+            int result = comparePrefixes(cells, probe, keys, keyIndex, fieldCount);
+            if (result == 0) {
+                return probe;
+            } else if (result < 0) {
+                step = 2 * (probe - low) + 1;
+                low = probe + 1;
+            } else {
+                high = probe;
+            }
+        }
+        return ~low;
+    }
+
+    /** Returns the index of the first cell whose abbreviation is not less than the given one, or {@code toIndex}. */
+    static int skipSmallerKeys(CellList cells, int fromIndex, int toIndex, long highKey, long lowKey) {
+        long[] highKeys = cells.highKeys;
+        long[] lowKeys = cells.lowKeys;
+        int index = fromIndex;
+        while (index < toIndex && highKeys[index] < highKey) {
+            index++;
+        }
+        while (index < toIndex && highKeys[index] == highKey && lowKeys[index] < lowKey) {
+            index++;
+        }
+        return index;
+    }
+
+    boolean isStrictlyAscending(CellList cells) throws IOException {
+        long[] highKeys = cells.highKeys;
+        long[] lowKeys = cells.lowKeys;
+        int count = cells.count;
+        for (int index = skipAscendingKeys(highKeys, lowKeys, 1, count);
+                index < count;
+                index = skipAscendingKeys(highKeys, lowKeys, index + 1, count)) {
+            if (compareKeys(cells, index - 1, cells, index) >= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the index of the first abbreviation that is not greater than its predecessor, if any. */
+    private static int skipAscendingKeys(long[] highKeys, long[] lowKeys, int fromIndex, int toIndex) {
+        int index = fromIndex;
+        while (index < toIndex
+                && (highKeys[index - 1] < highKeys[index]
+                        || (highKeys[index - 1] == highKeys[index] && lowKeys[index - 1] < lowKeys[index]))) {
+            index++;
+        }
+        return index;
+    }
+}

@@ -1,0 +1,69 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The changes of one sorter in one representation. From oldest to newest, they are in sorted runs in the spill file,
+ * in unsorted blocks in that file, and in a buffer.
+ */
+abstract class ChangeLog {
+    /** Bounds the memory of a cursor, which holds one block of each run. */
+    private static final int MAX_RUN_COUNT = 16;
+
+    final SortSpace space;
+    final KeyOrder order;
+    final List<List<SpillFile.Extent>> runs = new ArrayList<>();
+    boolean hasDroppedChanges;
+
+    ChangeLog(SortSpace space, KeyOrder order) {
+        this.space = space;
+        this.order = order;
+    }
+
+    /** Turns the unsorted blocks into runs. */
+    abstract void sortSpilledBlocks() throws IOException;
+
+    abstract void sortBuffer() throws IOException;
+
+    /** Returns the sorted buffer. A later {@link #spillBuffer} does not modify the result. */
+    abstract ChangeBlock readBuffer();
+
+    /** Writes the buffer to the spill file and releases its memory. */
+    abstract void spillBuffer() throws IOException;
+
+    abstract void discardChanges();
+
+    final void sortChanges() throws IOException {
+        sortSpilledBlocks();
+        sortBuffer();
+        // Only adjacent runs are merged, so that their order still decides among equal keys.
+        for (int start = 0; runs.size() > MAX_RUN_COUNT; start = start + 2 < runs.size() ? start + 1 : 0) {
+            int groupSize = Math.min(MAX_RUN_COUNT, runs.size() - MAX_RUN_COUNT + 1);
+            List<List<SpillFile.Extent>> group = runs.subList(start, Math.min(runs.size(), start + groupSize));
+            ChangeCursor cursor = new ChangeCursor(this, openReaders(group));
+            RunWriter writer = new RunWriter(space, order);
+            while (cursor.advanceChange()) {
+                writer.copyChange(cursor.block, cursor.index);
+            }
+            group.clear();
+            runs.add(start, writer.finishRun());
+        }
+    }
+
+    /** Returns the runs from oldest to newest. Requires {@link #sortChanges}. */
+    final List<RunReader> openRuns() {
+        List<RunReader> readers = openReaders(runs);
+        readers.add(new RunReader(space, readBuffer(), List.of()));
+        return readers;
+    }
+
+    private List<RunReader> openReaders(List<List<SpillFile.Extent>> group) {
+        List<RunReader> readers = new ArrayList<>();
+        for (List<SpillFile.Extent> run : group) {
+            readers.add(new RunReader(space, new ChangeBlock(order), run));
+        }
+        return readers;
+    }
+}

@@ -1,0 +1,74 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the b-trees of a database in one {@link PageTransaction}. Root pages keep their numbers. After any exception,
+ * the transaction must be abandoned. Not thread-safe.
+ */
+public final class DatabaseEditor {
+    /** The root of the rowid table sqlite_schema. */
+    public static final int SCHEMA_ROOT_PAGE_NUMBER = 1;
+
+    private final PageStore pages;
+    private boolean isUsable = true;
+
+    /** Reads and checks the database header, the free list and the references between b-tree pages. */
+    public DatabaseEditor(PageTransaction transaction) throws IOException {
+        pages = new PageStore(transaction);
+        new ReferenceChecker(pages).checkDatabase();
+    }
+
+    /**
+     * Applies all {@code changes} to the b-tree at {@code rootPageNumber}. The delete of a missing key has no effect.
+     *
+     * @param uniqueFieldCount the number of leading fields in which each new entry must differ from all others after
+     *     the merge, unless one of those fields is NULL; or 0
+     * @throws DuplicateKeyException if a new entry does not differ in those fields
+     * @throws DatabaseFormatException if a page that the merge reads is damaged
+     */
+    public void mergeChanges(
+            int rootPageNumber,
+            KeyOrder order,
+            ChangeCursor changes,
+            int uniqueFieldCount,
+            @Nullable ChangeListener listener)
+            throws IOException {
+        beginOperation();
+        new TreeMerger(new PayloadStore(pages, order), rootPageNumber, changes, uniqueFieldCount, listener).mergeTree();
+        isUsable = true;
+    }
+
+    /** Creates an empty b-tree and returns its root page, which the caller must enter in sqlite_schema. */
+    public int createTree(KeyOrder order) throws IOException {
+        beginOperation();
+        int rootPageNumber = pages.allocatePage();
+        new LevelBuilder(new PayloadStore(pages, order), true, null).finishTree(rootPageNumber);
+        isUsable = true;
+        return rootPageNumber;
+    }
+
+    /** Makes every connection read sqlite_schema again after the commit. */
+    public void incrementSchemaCookie() {
+        pages.incrementSchemaCookie();
+    }
+
+    /** Returns a cursor that sees the merges so far, and is valid until the next merge into the same b-tree. */
+    public TreeCursor openCursor(int rootPageNumber, KeyOrder order) {
+        return new TreeCursor(new PayloadStore(pages, order), rootPageNumber);
+    }
+
+    /** Writes the free list and the database header, and commits the transaction. */
+    public void commitChanges() throws IOException {
+        beginOperation();
+        pages.commitPages();
+    }
+
+    private void beginOperation() {
+        if (!isUsable) {
+            throw new IllegalStateException("the editor has committed, or a merge has not completed");
+        }
+        isUsable = false;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.slicerelay.sqlitefile;
+
+/**
+ * Changes of index entries (value, rowid) in one long each, for values that are NULL or, like the rowid, fit in 31
+ * bits. From the highest bit: the value plus 1 or 0 for NULL, the rowid, and the delete flag.
+ */
+final class PackedEntries {
+    static final long NULL_VALUE = -1;
+
+    private static final int VALUE_SHIFT = 32;
+    private static final int CELL_HEADER_SIZE = 4;
+
+    private PackedEntries() {}
+
+    static boolean isPackable(long number) {
+        return number >= 0 && number < Integer.MAX_VALUE;
+    }
+
+    static long packEntry(long value, long rowid, boolean isDelete) {
+        return (value + 1) << VALUE_SHIFT | rowid << 1 | (isDelete ? 1 : 0);
+    }
+
+    /** Sorts the first {@code count} entries, keeps the last change of each key, and returns the remaining count. */
+    static int sortEntries(long[] entries, int count, RadixSorter sorter) {
+        // Rowids usually ascend in the input, and then a stable sort by value is sufficient.
+        sorter.sortByBits(entries, 0, count, VALUE_SHIFT, Long.SIZE - 1);
+        int index = skipAscendingEntries(entries, 1, count);
+        if (index >= count) {
+            return count;
+        }
+        while (index < count) {
+            long value = entries[index] >>> VALUE_SHIFT;
+            int start = index;
+            while (start > 0 && entries[start - 1] >>> VALUE_SHIFT == value) {
+                start--;
+            }
+            while (index < count && entries[index] >>> VALUE_SHIFT == value) {
+                index++;
+            }
+            sorter.sortByBits(entries, start, index, 1, VALUE_SHIFT);
+            index = skipAscendingEntries(entries, index, count);
+        }
+        return removeSupersededEntries(entries, count);
+    }
+
+    private static int skipAscendingEntries(long[] entries, int fromIndex, int count) {
+        int index = fromIndex;
+        while (index < count && (entries[index - 1] | 1) < entries[index]) {
+            index++;
+        }
+        return index;
+    }
+
+    private static int removeSupersededEntries(long[] entries, int count) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (index + 1 == count || (entries[index] | 1) < entries[index + 1]) {
+                entries[keptCount++] = entries[index];
+            }
+        }
+        return keptCount;
+    }
+
+    /** Replaces the content of {@code block} with the first {@code count} entries. */
+    static void unpackEntries(long[] entries, int count, ChangeBlock block) {
+        block.count = 0;
+        block.reserveCapacity(count, count * (CELL_HEADER_SIZE + 2 * Integer.BYTES));
+        block.count = count;
+        unpackKeys(entries, count, block.highKeys, block.lowKeys, block.deleteFlags);
+        encodeCells(entries, count, block.bytes, block.bounds);
+    }
+
+    private static void unpackKeys(long[] entries, int count, long[] highKeys, long[] lowKeys, byte[] deleteFlags) {
+        for (int index = 0; index < count; index++) {
+            long entry = entries[index];
+            long value = (entry >>> VALUE_SHIFT) - 1;
+            highKeys[index] = value == NULL_VALUE ? KeyOrder.NULL_ABBREVIATION : value << 1;
+            lowKeys[index] = entry & 0xFFFF_FFFEL;
+            deleteFlags[index] = (byte) (entry & 1);
+        }
+    }
+
+    /** Writes each cell backwards. Each number takes four bytes, of which the next write replaces the unused ones. */
+    private static void encodeCells(long[] entries, int count, byte[] bytes, int[] bounds) {
+        int offset = bytes.length;
+        for (int index = 0; index < count; index++) {
+            int end = offset;
+            int rowid = (int) entries[index] >>> 1;
+            int rowidType = rowid >= 1 << 15 ? getLargeType(rowid) : getSmallType(rowid);
+            Encoding.writeInt(bytes, offset - Integer.BYTES, rowid);
+            offset -= rowid > 1 ? rowidType : 0;
+            int value = (int) (entries[index] >>> VALUE_SHIFT) - 1;
+            int valueType = value >= 1 << 15 ? getLargeType(value) : getSmallType(value);
+            Encoding.writeInt(bytes, offset - Integer.BYTES, value);
+            offset -= CELL_HEADER_SIZE + (value > 1 ? valueType : 0);
+            bytes[offset] = (byte) (end - offset - 1);
+            bytes[offset + 1] = CELL_HEADER_SIZE - 1;
+            bytes[offset + 2] = (byte) valueType;
+            bytes[offset + 3] = (byte) rowidType;
+            bounds[index + 1] = offset;
+        }
+    }
+
+    // These two equal SerialTypes.getIntegerType for packed numbers, and are short enough for C1 to inline.
+    private static int getLargeType(int number) {
+        return number >= 1 << 23 ? 4 : 3;
+    }
+
+    private static int getSmallType(int number) {
+        if (number > 1) {
+            return number > Byte.MAX_VALUE ? 2 : 1;
+        }
+        return number < 0 ? SerialTypes.NULL : SerialTypes.ZERO + number;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Changes as {@link PackedEntries}. */
+final class PackedEntryLog extends ChangeLog {
+    private final List<SpillFile.Extent> unsortedExtents = new ArrayList<>();
+    private long[] buffer = new long[0];
+    private int count;
+
+    PackedEntryLog(SortSpace space, KeyOrder order) {
+        super(space, order);
+    }
+
+    void addEntry(long entry) throws IOException {
+        if (count == buffer.length) {
+            reserveEntry();
+        }
+        buffer[count++] = entry;
+    }
+
+    private void reserveEntry() throws IOException {
+        if (count == space.blockChangeCount) {
+            writeBuffer();
+        } else {
+            space.enforceBudget();
+            resizeBuffer(Math.min(space.blockChangeCount, 4 * count + 4));
+        }
+    }
+
+    private void writeBuffer() throws IOException {
+        if (count > 0) {
+            unsortedExtents.add(space.getFile().writeEntries(buffer, 0, count));
+            count = 0;
+        }
+    }
+
+    private void resizeBuffer(int capacity) {
+        space.addBufferedBytes((long) Long.BYTES * (capacity - buffer.length));
+        buffer = Arrays.copyOf(buffer, capacity);
+    }
+
+    @Override
+    void sortSpilledBlocks() throws IOException {
+        int groupSize = space.maxSortEntryCount / space.blockChangeCount;
+        for (int start = 0; start < unsortedExtents.size(); start += groupSize) {
+            sortGroup(unsortedExtents.subList(start, Math.min(unsortedExtents.size(), start + groupSize)));
+        }
+        unsortedExtents.clear();
+    }
+
+    private void sortGroup(List<SpillFile.Extent> group) throws IOException {
+        SpillFile file = space.getFile();
+        long[] entries = space.radixSorter.reserveInput(group.size() * space.blockChangeCount);
+        int entryCount = 0;
+        for (SpillFile.Extent extent : group) {
+            file.readEntries(extent, entries, entryCount);
+            entryCount += extent.changeCount();
+        }
+        int keptCount = sortEntries(entries, entryCount);
+        List<SpillFile.Extent> run = new ArrayList<>();
+        for (int index = 0; index < keptCount; index += space.blockChangeCount) {
+            run.add(file.writeEntries(entries, index, Math.min(space.blockChangeCount, keptCount - index)));
+        }
+        runs.add(run);
+    }
+
+    @Override
+    void sortBuffer() {
+        count = sortEntries(buffer, count);
+    }
+
+    private int sortEntries(long[] entries, int entryCount) {
+        int keptCount = PackedEntries.sortEntries(entries, entryCount, space.radixSorter);
+        hasDroppedChanges |= keptCount < entryCount;
+        return keptCount;
+    }
+
+    @Override
+    ChangeBlock readBuffer() {
+        ChangeBlock block = new ChangeBlock(order);
+        PackedEntries.unpackEntries(buffer, count, block);
+        return block;
+    }
+
+    @Override
+    void spillBuffer() throws IOException {
+        writeBuffer();
+        resizeBuffer(0);
+    }
+
+    @Override
+    void discardChanges() {
+        runs.clear();
+        unsortedExtents.clear();
+        count = 0;
+        resizeBuffer(0);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory budget and the spill file that any number of {@link ChangeSorter}s share. Not thread-safe.
+ *
+ * <p>A sorter keeps only its last, incomplete block in memory. Those blocks get a quarter of the budget, the cells
+ * being sorted another quarter, and the arrays of the radix sort one half. A single change may exceed the budget.
+ */
+public final class SortSpace implements Closeable {
+    final RadixSorter radixSorter = new RadixSorter();
+    final int blockByteCount;
+    final int blockChangeCount;
+    final int maxSortByteCount;
+    final int maxSortEntryCount;
+
+    private final Path spillDirectory;
+    private final List<ChangeSorter> sorters = new ArrayList<>();
+    private long bufferedByteCount;
+    private @Nullable SpillFile file;
+
+    public SortSpace(Path spillDirectory, long memoryBudgetBytes) {
+        this.spillDirectory = spillDirectory;
+        blockByteCount = Math.clamp(Long.highestOneBit(memoryBudgetBytes / 64), 64, SpillFile.MAX_BLOCK_BYTE_COUNT);
+        blockChangeCount = blockByteCount / (SpillFile.MAX_BLOCK_BYTE_COUNT / SpillFile.MAX_BLOCK_CHANGE_COUNT);
+        maxSortByteCount = Math.clamp(memoryBudgetBytes / 4, blockByteCount, 1 << 28);
+        maxSortEntryCount = maxSortByteCount / Long.BYTES;
+    }
+
+    void registerSorter(ChangeSorter sorter) {
+        sorters.add(sorter);
+    }
+
+    /** Records that a sorter's buffers grew, or shrank if {@code byteCount} is negative. */
+    void addBufferedBytes(long byteCount) {
+        bufferedByteCount += byteCount;
+    }
+
+    /** Spills and releases the buffers of all sorters if they exceed their share of the budget. */
+    void enforceBudget() throws IOException {
+        if (bufferedByteCount > maxSortByteCount) {
+            for (ChangeSorter sorter : sorters) {
+                sorter.spillBuffers();
+            }
+        }
+    }
+
+    /** Returns whether {@code block} must be written before it takes a cell of {@code cellSize} bytes. */
+    boolean isBlockFull(ChangeBlock block, int cellSize) {
+        return block.count >= blockChangeCount || (block.count > 0 && cellSize > blockByteCount - block.getByteCount());
+    }
+
+    SpillFile getFile() throws IOException {
+        if (file == null) {
+            file = new SpillFile(spillDirectory);
+        }
+        return file;
+    }
+
+    @Override
+    public void close() throws IOException {
+        sorters.clear();
+        if (file != null) {
+            file.close();
+        }
+    }
+}

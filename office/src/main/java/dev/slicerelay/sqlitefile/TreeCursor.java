@@ -1,0 +1,118 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+
+/** Looks up keys in one b-tree. It keeps its path, so ascending look-ups read and check each page once. */
+public final class TreeCursor {
+    private final PayloadStore payloads;
+    private final KeyOrder order;
+    private final int rootPageNumber;
+    private final CellComparator comparator;
+    private final SavedKey probe;
+    private final RecordReader record = new RecordReader();
+    private final TreePage[] path = new TreePage[TreePage.MAX_TREE_DEPTH];
+    /** The index of the open child at each depth, and at {@link #depth} the cell at which the last search ended. */
+    private final int[] positions = new int[TreePage.MAX_TREE_DEPTH];
+
+    private int allocatedPageCount;
+    private int depth = -1;
+
+    TreeCursor(PayloadStore payloads, int rootPageNumber) {
+        this.payloads = payloads;
+        this.rootPageNumber = rootPageNumber;
+        order = payloads.order;
+        comparator = new CellComparator(order);
+        probe = new SavedKey(order);
+    }
+
+    /** Returns whether a rowid table has the row. */
+    public boolean seekRowid(long rowid) throws IOException {
+        probe.saveAbbreviation(rowid, rowid);
+        return seekProbe(0);
+    }
+
+    /** Returns whether some entry equals {@code key} in its first {@code fieldCount} fields. NULL equals NULL. */
+    public boolean seekPrefix(RecordReader key, int fieldCount) throws IOException {
+        if (fieldCount < 1 || fieldCount > Math.min(order.getFieldCount(), key.getFieldCount())) {
+            throw new IllegalArgumentException("fieldCount " + fieldCount + " is invalid for a key of "
+                    + key.getFieldCount() + " fields and an order of " + order.getFieldCount());
+        }
+        probe.saveRecord(key, fieldCount);
+        return seekProbe(fieldCount);
+    }
+
+    /** Returns whether the first field of some entry equals {@code firstField}. */
+    public boolean seekInteger(long firstField) throws IOException {
+        long highKey = order.computeHighKey(firstField);
+        if (KeyOrder.isExact(highKey)) {
+            probe.saveAbbreviation(highKey, KeyOrder.ABSENT_FIELD);
+            return seekProbe(1);
+        }
+        RecordWriter writer = new RecordWriter();
+        writer.appendInteger(firstField);
+        writer.finishRecord();
+        record.wrapRecord(writer.getBytes(), writer.getOffset(), writer.getLength());
+        return seekPrefix(record, 1);
+    }
+
+    /** Returns the record that the last seek found. It is valid until the next call of this cursor. */
+    public RecordReader readRecord() throws IOException {
+        path[depth].wrapRecord(positions[depth], record);
+        return record;
+    }
+
+    /** Returns 0 for an empty table. */
+    public long findMaxRowid() throws IOException {
+        seekRowid(Long.MAX_VALUE);
+        TreePage leaf = path[depth];
+        return leaf.count == 0 ? 0 : leaf.highKeys[leaf.count - 1];
+    }
+
+    private boolean seekProbe(int fieldCount) throws IOException {
+        if (depth < 0) {
+            openChild(rootPageNumber);
+        }
+        // A probe that falls between two cells of a page is in that page's subtree.
+        int found = searchPage(fieldCount);
+        while (depth > 0 && (~found == 0 || ~found == path[depth].count)) {
+            depth--;
+            found = searchPage(fieldCount);
+        }
+        while (!path[depth].isLeaf && (found < 0 || !order.isIndex())) {
+            openChild(path[depth].children[positions[depth]]);
+            found = searchPage(fieldCount);
+        }
+        return found >= 0;
+    }
+
+    private int searchPage(int fieldCount) throws IOException {
+        TreePage page = path[depth];
+        int start = positions[depth];
+        int found = comparator.searchCells(page, start, page.count, probe, 0, fieldCount);
+        if (~found == start && start > 0 && comparator.comparePrefixes(page, start - 1, probe, 0, fieldCount) >= 0) {
+            found = comparator.searchCells(page, 0, start, probe, 0, fieldCount);
+        }
+        positions[depth] = found < 0 ? ~found : found;
+        return found;
+    }
+
+    private void openChild(int pageNumber) throws IOException {
+        TreePage.checkDepth(pageNumber, depth + 1);
+        if (++depth == allocatedPageCount) {
+            path[allocatedPageCount++] = new TreePage(payloads, comparator);
+        }
+        TreePage page = path[depth];
+        if (depth == 0 || page.pageNumber != pageNumber) {
+            page.loadPage(pageNumber, depth == 0);
+            positions[depth] = 0;
+        }
+        for (int ancestor = 0; ancestor < depth; ancestor++) {
+            if (positions[ancestor] > 0) {
+                page.checkLowerBound(path[ancestor], positions[ancestor] - 1);
+            }
+            if (positions[ancestor] < path[ancestor].count) {
+                page.checkUpperBound(path[ancestor], positions[ancestor]);
+            }
+        }
+    }
+}

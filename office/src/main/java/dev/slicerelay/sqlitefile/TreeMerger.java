@@ -1,0 +1,279 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges sorted changes into one b-tree in a single pass from left to right.
+ *
+ * <p>A b-tree is a sequence of subtrees, each followed by a separator. A subtree that contains a change is opened, and
+ * its children are treated in the same way. Any other subtree is passed, unread, to the {@link LevelBuilder} of its
+ * parent's level. The cells of opened leaves, merged with the changes, go to the builder of the leaves. In an index a
+ * separator is an entry, and is merged as if it were the last cell of the leaf before it.
+ *
+ * <p>The invariant is that the builders, from the root down, hold the merged tree so far in key order. So the builders
+ * at and below a subtree's level must be flushed before it is passed. If that would leave a page underfull, the subtree
+ * is opened instead. This replaces splitting and rebalancing. Memory is a few pages for each level.
+ */
+final class TreeMerger {
+    private final PayloadStore payloads;
+    private final KeyOrder order;
+    private final int rootPageNumber;
+    private final ChangeCursor changes;
+    private final @Nullable ChangeListener listener;
+    private final @Nullable UniquenessChecker uniquenessChecker;
+    private final CellComparator comparator;
+    private final RecordReader oldRecord = new RecordReader();
+
+    /** The open page and the builder at each depth. */
+    private final TreePage[] path = new TreePage[TreePage.MAX_TREE_DEPTH];
+
+    private final LevelBuilder[] builders = new LevelBuilder[TreePage.MAX_TREE_DEPTH];
+    private int levelCount;
+    /** The depth of the builder that received the latest subtree or leaf, or -1. */
+    private int lastDepth = -1;
+    /** The separator before the next page to be opened. It is a copy, since a change may free its overflow pages. */
+    private final SavedKey lowerBound;
+    /** The separator after the latest subtree, if that subtree was passed unchanged. */
+    private @Nullable TreePage passedSeparators;
+
+    private int passedSeparatorIndex;
+    private boolean hasChange;
+    private boolean isLeafReplaced;
+    private byte[] cell = new byte[0];
+
+    TreeMerger(
+            PayloadStore payloads,
+            int rootPageNumber,
+            ChangeCursor changes,
+            int uniqueFieldCount,
+            @Nullable ChangeListener listener) {
+        this.payloads = payloads;
+        this.rootPageNumber = rootPageNumber;
+        this.changes = changes;
+        this.listener = listener;
+        order = payloads.order;
+        boolean checksPrefix = uniqueFieldCount > 0 && uniqueFieldCount < order.getFieldCount();
+        uniquenessChecker = checksPrefix ? new UniquenessChecker(order, rootPageNumber, uniqueFieldCount) : null;
+        comparator = new CellComparator(order);
+        lowerBound = new SavedKey(order);
+    }
+
+    void mergeTree() throws IOException {
+        hasChange = changes.advanceChange();
+        if (hasChange) {
+            mergeSubtree(0, rootPageNumber, null, 0);
+        }
+        if (lastDepth >= 0) {
+            builders[lastDepth].finishTree(rootPageNumber);
+        }
+    }
+
+    /** The subtree is followed by cell {@code separatorIndex} of {@code separators}, which is null for the last one. */
+    private void mergeSubtree(int depth, int pageNumber, @Nullable TreePage separators, int separatorIndex)
+            throws IOException {
+        TreePage page = openPage(depth, pageNumber);
+        if (separators != null) {
+            page.checkUpperBound(separators, separatorIndex);
+        }
+        if (page.isLeaf) {
+            mergeLeaf(depth, separators, separatorIndex);
+            return;
+        }
+        builders[depth].replacePage(page, depth == 0);
+        for (int index = 0; index <= page.count; index++) {
+            TreePage childSeparators = index < page.count ? page : separators;
+            int childSeparatorIndex = index < page.count ? index : separatorIndex;
+            if (!tryPassSubtree(depth + 1, page.children[index], childSeparators, childSeparatorIndex)) {
+                mergeSubtree(depth + 1, page.children[index], childSeparators, childSeparatorIndex);
+            }
+        }
+    }
+
+    private TreePage openPage(int depth, int pageNumber) throws IOException {
+        TreePage.checkDepth(pageNumber, depth);
+        if (passedSeparators != null) {
+            lowerBound.saveCell(passedSeparators, passedSeparatorIndex);
+            passedSeparators = null;
+            if (uniquenessChecker != null) {
+                uniquenessChecker.acceptEntries(lowerBound, 0, 1, false);
+            }
+        }
+        if (depth == levelCount) {
+            path[depth] = new TreePage(payloads, comparator);
+        }
+        TreePage page = path[depth];
+        page.loadPage(pageNumber, depth == 0);
+        if (depth == levelCount) {
+            builders[levelCount++] = new LevelBuilder(payloads, page.isLeaf, depth == 0 ? null : builders[depth - 1]);
+        }
+        page.checkLevel(builders[depth].isLeaf);
+        if (lowerBound.isPresent()) {
+            page.checkLowerBound(lowerBound, 0);
+        }
+        return page;
+    }
+
+    /** Appends a subtree as it is to its parent's level, unless it must be opened. */
+    private boolean tryPassSubtree(int depth, int pageNumber, @Nullable TreePage separators, int separatorIndex)
+            throws IOException {
+        boolean containsChange = hasChange
+                && (separators == null
+                        || comparator.compareKeys(changes.block, changes.index, separators, separatorIndex) <= 0);
+        if (containsChange || (uniquenessChecker != null && uniquenessChecker.needsSuccessor())) {
+            return false;
+        }
+        for (; lastDepth >= depth; lastDepth--) {
+            if (!builders[lastDepth].tryFlushCells()) {
+                return false;
+            }
+        }
+        LevelBuilder builder = builders[depth - 1];
+        if (separators != null) {
+            int offset = separators.getCellOffset(separatorIndex);
+            builder.appendCell(pageNumber, separators.bytes, offset, separators.getCellSize(separatorIndex));
+        } else if (builder.hasCells()) {
+            builder.appendCell(pageNumber, cell, 0, 0);
+        } else {
+            // Nothing else remains, so the content of this page moves to the root.
+            return false;
+        }
+        lastDepth = depth - 1;
+        passedSeparators = separators;
+        passedSeparatorIndex = separatorIndex;
+        return true;
+    }
+
+    private void mergeLeaf(int depth, @Nullable TreePage separators, int separatorIndex) throws IOException {
+        TreePage leaf = path[depth];
+        LevelBuilder builder = builders[depth];
+        isLeafReplaced = false;
+        int remainingIndex = mergeCells(builder, leaf, 0, leaf.count, separators == null);
+        if (!isLeafReplaced) {
+            if (depth == 0 || tryPassSubtree(depth, leaf.pageNumber, separators, separatorIndex)) {
+                return;
+            }
+            replaceLeaf();
+        }
+        appendCells(builder, leaf, remainingIndex, leaf.count, false);
+        if (separators != null) {
+            lowerBound.saveCell(separators, separatorIndex);
+            if (order.isIndex()) {
+                remainingIndex = mergeCells(builder, separators, separatorIndex, separatorIndex + 1, false);
+                appendCells(builder, separators, remainingIndex, separatorIndex + 1, false);
+            }
+        }
+    }
+
+    private void replaceLeaf() throws IOException {
+        isLeafReplaced = true;
+        lastDepth = levelCount - 1;
+        builders[lastDepth].replacePage(path[lastDepth], lastDepth == 0);
+    }
+
+    /**
+     * Applies the changes up to the last key in a range of {@code page}, or all if {@code isLast}. Returns the index of
+     * the first cell that has been neither appended nor removed.
+     */
+    private int mergeCells(LevelBuilder builder, TreePage page, int fromIndex, int toIndex, boolean isLast)
+            throws IOException {
+        int remainingIndex = fromIndex;
+        int position = fromIndex;
+        for (; hasChange; hasChange = changes.advanceChange()) {
+            ChangeBlock block = changes.block;
+            int index = changes.index;
+            int found = comparator.searchCells(page, position, toIndex, block, index, order.getFieldCount());
+            int keptEnd = found < 0 ? ~found : found;
+            if (keptEnd == toIndex && !isLast) {
+                break;
+            }
+            position = found < 0 ? keptEnd : found + 1;
+            RecordWriter substitute = null;
+            if (listener != null) {
+                if (found >= 0) {
+                    page.wrapRecord(found, oldRecord);
+                }
+                substitute = listener.acceptChange(changes, found < 0 ? null : oldRecord);
+            }
+            boolean isDelete = block.deleteFlags[index] != 0;
+            boolean isVerbatim = !isDelete && substitute == null && block.getCellSize(index) <= payloads.maxLocalSize;
+            if (found < 0 ? isDelete : isVerbatim && isSameCell(page, found, block, index)) {
+                continue;
+            }
+            if (!isLeafReplaced) {
+                replaceLeaf();
+            }
+            if (remainingIndex < keptEnd) {
+                appendCells(builder, page, remainingIndex, keptEnd, false);
+            }
+            remainingIndex = position;
+            if (found >= 0) {
+                page.freeOverflowPages(found);
+            }
+            if (isVerbatim) {
+                if (listener == null && (position < toIndex || isLast)) {
+                    changes.index = findLastInsert(page, position, position == toIndex);
+                }
+                appendCells(builder, block, index, changes.index + 1, true);
+            } else if (!isDelete) {
+                appendRecord(builder, substitute);
+            }
+        }
+        return remainingIndex;
+    }
+
+    /** Returns the index of the last of the consecutive changes that can be copied before a cell of {@code page}. */
+    private int findLastInsert(TreePage page, int cellIndex, boolean isUnbounded) {
+        ChangeBlock block = changes.block;
+        int index = changes.index + 1;
+        int endIndex = changes.endIndex;
+        long highKey = isUnbounded ? Long.MAX_VALUE : page.highKeys[cellIndex];
+        long lowKey = isUnbounded ? Long.MAX_VALUE : page.lowKeys[cellIndex];
+        int maxSize = payloads.maxLocalSize;
+        while (index < endIndex
+                && (block.highKeys[index] < highKey
+                        || (block.highKeys[index] == highKey && block.lowKeys[index] < lowKey))
+                && block.deleteFlags[index] == 0
+                && block.getCellSize(index) <= maxSize) {
+            index++;
+        }
+        return index - 1;
+    }
+
+    private static boolean isSameCell(CellList left, int leftIndex, CellList right, int rightIndex) {
+        return Arrays.equals(
+                left.bytes,
+                left.bounds[leftIndex + 1],
+                left.bounds[leftIndex],
+                right.bytes,
+                right.bounds[rightIndex + 1],
+                right.bounds[rightIndex]);
+    }
+
+    private void appendCells(LevelBuilder builder, CellList cells, int fromIndex, int toIndex, boolean areNew)
+            throws IOException {
+        if (uniquenessChecker != null && fromIndex < toIndex) {
+            uniquenessChecker.acceptEntries(cells, fromIndex, toIndex, areNew);
+        }
+        builder.appendCells(cells, fromIndex, toIndex);
+    }
+
+    /** Encodes a cell for {@code substitute}, or else for the current change. */
+    private void appendRecord(LevelBuilder builder, @Nullable RecordWriter substitute) throws IOException {
+        byte[] record = substitute == null ? changes.getBytes() : substitute.getBytes();
+        int offset = substitute == null ? changes.getOffset() : substitute.getOffset();
+        int length = substitute == null ? changes.getLength() : substitute.getLength();
+        if (cell.length == 0) {
+            cell = new byte[payloads.pages.pageSize];
+        }
+        int size = Encoding.writeVarint(cell, 0, length);
+        if (!order.isIndex()) {
+            size = Encoding.writeVarint(cell, size, changes.getRowid());
+        } else if (uniquenessChecker != null) {
+            uniquenessChecker.acceptEntries(changes.block, changes.index, changes.index + 1, true);
+        }
+        size = payloads.writePayload(record, offset, length, cell, size);
+        builder.appendCell(0, cell, 0, Math.max(size, CellList.MIN_CELL_SIZE));
+    }
+}

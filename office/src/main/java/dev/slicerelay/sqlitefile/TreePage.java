@@ -1,0 +1,335 @@
+package dev.slicerelay.sqlitefile;
+
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * One b-tree page, parsed and checked: its type, its references, the order of its keys, and that its cells and free
+ * blocks cover the content area exactly once. The cells of an interior page are stored without their child pointers.
+ */
+final class TreePage extends CellList {
+    /** SQLite's own limit. */
+    static final int MAX_TREE_DEPTH = 20;
+
+    static final int LEAF_HEADER_SIZE = 8;
+    static final int INTERIOR_HEADER_SIZE = 12;
+    static final int CELL_COUNT_OFFSET = 3;
+    static final int CONTENT_START_OFFSET = 5;
+    static final int RIGHT_CHILD_OFFSET = 8;
+    static final int CHILD_POINTER_SIZE = 4;
+
+    private static final int FIRST_FREE_BLOCK_OFFSET = 1;
+    private static final int FRAGMENT_SIZE_OFFSET = 7;
+    /** Lets a cell's header be parsed before its end is compared with the end of the page. */
+    private static final int PADDING_SIZE = 32;
+
+    private static final long NO_ABBREVIATION = 1;
+
+    int pageNumber;
+    boolean isLeaf;
+    /** Child {@code i} precedes cell {@code i}, and child {@link #count} is the rightmost one. */
+    int[] children = new int[0];
+
+    private final PayloadStore payloads;
+    private final CellComparator comparator;
+    private final int pageSize;
+    private final byte[] image;
+    private final RecordReader keyReader = new RecordReader();
+    private int headerOffset;
+    private int pointersOffset;
+    private byte[] compactedCells = new byte[0];
+    /** The end of each cell in {@link #image}. */
+    private int[] cellEnds = new int[0];
+    /** For each offset in {@link #image}, the size of the cell or free block that starts there, or 0. */
+    private char[] extentSizes = new char[0];
+
+    TreePage(PayloadStore payloads, CellComparator comparator) {
+        super(payloads.order);
+        this.payloads = payloads;
+        this.comparator = comparator;
+        pageSize = payloads.pages.pageSize;
+        image = new byte[pageSize + PADDING_SIZE];
+    }
+
+    static byte getPageType(boolean isIndex, boolean isLeaf) {
+        return (byte) ((isIndex ? 2 : 5) | (isLeaf ? 8 : 0));
+    }
+
+    static void checkDepth(int pageNumber, int depth) throws DatabaseFormatException {
+        if (depth >= MAX_TREE_DEPTH) {
+            throw new DatabaseFormatException(pageNumber, "its b-tree has more than " + MAX_TREE_DEPTH + " levels");
+        }
+    }
+
+    static int getHeaderOffset(int pageNumber) {
+        return pageNumber == 1 ? PageStore.DATABASE_HEADER_SIZE : 0;
+    }
+
+    static int getPointersOffset(int pageNumber, boolean isLeaf) {
+        return getHeaderOffset(pageNumber) + (isLeaf ? LEAF_HEADER_SIZE : INTERIOR_HEADER_SIZE);
+    }
+
+    void loadPage(int number, boolean isRoot) throws IOException {
+        payloads.pages.readTreePage(number, image);
+        pageNumber = number;
+        headerOffset = getHeaderOffset(number);
+        isLeaf = image[headerOffset] == getPageType(order.isIndex(), true);
+        if (!isLeaf && image[headerOffset] != getPageType(order.isIndex(), false)) {
+            throw new DatabaseFormatException(number, "its type is " + image[headerOffset]);
+        }
+        count = Encoding.readShort(image, headerOffset + CELL_COUNT_OFFSET);
+        // 0 represents 65,536.
+        int contentOffset = ((Encoding.readShort(image, headerOffset + CONTENT_START_OFFSET) - 1) & 0xFFFF) + 1;
+        pointersOffset = getPointersOffset(number, isLeaf);
+        int pointersEnd = pointersOffset + 2 * count;
+        // Page 1 may have a single child, since it is smaller than that child.
+        boolean mayBeEmpty = number == 1 || (isRoot && isLeaf);
+        if (contentOffset < pointersEnd || contentOffset > pageSize || (count == 0 && !mayBeEmpty)) {
+            throw new DatabaseFormatException(number, "it has " + count + " cells from offset " + contentOffset);
+        }
+        if (count > highKeys.length) {
+            resizeKeys(count + count / 4);
+            cellEnds = new int[highKeys.length];
+        }
+        bounds[0] = pageSize;
+        if (!isLeaf) {
+            parseInteriorCells(contentOffset);
+        } else if (order.isIndex()) {
+            parseIndexLeafCells(contentOffset);
+        } else {
+            parseTableLeafCells(contentOffset);
+        }
+        if (isLeaf && isCompact(contentOffset)) {
+            bytes = image;
+        } else {
+            checkCoverage(contentOffset);
+            compactCells();
+        }
+        if (order.isIndex()) {
+            abbreviateKeys();
+        }
+        if (!comparator.isStrictlyAscending(this)) {
+            throw new DatabaseFormatException(number, "its keys are not in ascending order");
+        }
+    }
+
+    /** Checks that the keys follow the separator before this page. */
+    void checkLowerBound(CellList separators, int index) throws IOException {
+        if (comparator.compareKeys(separators, index, this, 0) >= 0) {
+            throw new DatabaseFormatException(pageNumber, "its first key is below the range that its parent gives it");
+        }
+    }
+
+    /** Checks that the keys precede the separator after this page, which the last rowid of a leaf may equal. */
+    void checkUpperBound(CellList separators, int index) throws IOException {
+        int result = comparator.compareKeys(this, count - 1, separators, index);
+        if (result > 0 || (result == 0 && (order.isIndex() || !isLeaf))) {
+            throw new DatabaseFormatException(pageNumber, "its last key is above the range that its parent gives it");
+        }
+    }
+
+    void checkLevel(boolean expectsLeaf) throws DatabaseFormatException {
+        if (isLeaf != expectsLeaf) {
+            throw new DatabaseFormatException(pageNumber, "its b-tree has leaves at different depths");
+        }
+    }
+
+    @Override
+    void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
+        payloads.wrapKey(bytes, getPayloadOffset(index), getPayloadSize(index), reader, fieldCount);
+    }
+
+    void wrapRecord(int index, RecordReader reader) throws IOException {
+        payloads.wrapRecord(bytes, getPayloadOffset(index), getPayloadSize(index), reader);
+    }
+
+    void freeOverflowPages(int index) throws IOException {
+        int payloadSize = getPayloadSize(index);
+        if (payloadSize > payloads.maxLocalSize) {
+            payloads.freeOverflowPages(bytes, getPayloadOffset(index), payloadSize);
+        }
+    }
+
+    private void parseTableLeafCells(int contentOffset) throws DatabaseFormatException {
+        byte[] page = image;
+        for (int index = 0; index < count; index++) {
+            int offset = Encoding.readShort(page, pointersOffset + 2 * index);
+            if (offset < contentOffset || offset >= pageSize) {
+                throw createCellException(index);
+            }
+            bounds[index + 1] = offset;
+            int storedSize = page[offset++];
+            if (storedSize < 2) {
+                storedSize = readStoredSize(index, offset - 1);
+                offset = Encoding.skipVarint(page, offset - 1);
+            }
+            int lastOffset = offset + Encoding.MAX_VARINT_SIZE - 1;
+            long rowid = 0;
+            int next = page[offset];
+            for (; next < 0 && offset < lastOffset; next = page[++offset]) {
+                rowid = rowid << 7 | (next & 127);
+            }
+            highKeys[index] = offset < lastOffset ? rowid << 7 | next : rowid << 8 | (next & 255);
+            cellEnds[index] = offset + 1 + storedSize;
+        }
+    }
+
+    private void parseIndexLeafCells(int contentOffset) throws DatabaseFormatException {
+        byte[] page = image;
+        int maxLocalSize = payloads.maxLocalSize;
+        for (int index = 0; index < count; index++) {
+            int offset = Encoding.readShort(page, pointersOffset + 2 * index);
+            if (offset < contentOffset || offset >= pageSize) {
+                throw createCellException(index);
+            }
+            bounds[index + 1] = offset;
+            int payloadSize = page[offset];
+            cellEnds[index] = payloadSize >= MIN_CELL_SIZE - 1 && payloadSize <= maxLocalSize
+                    ? offset + 1 + payloadSize
+                    : Math.max(
+                            offset + MIN_CELL_SIZE, Encoding.skipVarint(page, offset) + readStoredSize(index, offset));
+        }
+    }
+
+    private void parseInteriorCells(int contentOffset) throws DatabaseFormatException {
+        if (children.length <= count) {
+            children = new int[highKeys.length + 1];
+        }
+        for (int index = 0; index < count; index++) {
+            int offset = Encoding.readShort(image, pointersOffset + 2 * index);
+            if (offset < contentOffset || offset >= pageSize) {
+                throw createCellException(index);
+            }
+            bounds[index + 1] = offset;
+            children[index] = Encoding.readInt(image, offset);
+            payloads.pages.checkReference(children[index]);
+            offset += CHILD_POINTER_SIZE;
+            cellEnds[index] = Encoding.skipVarint(image, offset);
+            if (order.isIndex()) {
+                cellEnds[index] += readStoredSize(index, offset);
+            } else {
+                highKeys[index] = Encoding.readVarint(image, offset);
+            }
+        }
+        children[count] = Encoding.readInt(image, headerOffset + RIGHT_CHILD_OFFSET);
+        payloads.pages.checkReference(children[count]);
+    }
+
+    private int readStoredSize(int index, int offset) throws DatabaseFormatException {
+        long payloadSize = Encoding.readVarint(image, offset);
+        if (!payloads.isValidSize(payloadSize)) {
+            throw new DatabaseFormatException(pageNumber, "cell " + index + " has a payload size of " + payloadSize);
+        }
+        return payloads.getStoredSize((int) payloadSize);
+    }
+
+    private DatabaseFormatException createCellException(int index) {
+        return new DatabaseFormatException(pageNumber, "cell " + index + " is outside the content area");
+    }
+
+    /** Returns whether the cells fill the content area in descending order. */
+    private boolean isCompact(int contentOffset) {
+        return bounds[count] == contentOffset
+                && Encoding.readShort(image, headerOffset + FIRST_FREE_BLOCK_OFFSET) == 0
+                && image[headerOffset + FRAGMENT_SIZE_OFFSET] == 0
+                && Arrays.equals(bounds, 0, count, cellEnds, 0, count);
+    }
+
+    /** Walks through the content area, and so must meet the start of every cell and free block. */
+    private void checkCoverage(int contentOffset) throws DatabaseFormatException {
+        if (extentSizes.length == 0) {
+            extentSizes = new char[pageSize];
+            compactedCells = new byte[image.length];
+        }
+        char[] sizes = extentSizes;
+        for (int index = 0; index < count; index++) {
+            sizes[bounds[index + 1]] = (char) (cellEnds[index] - bounds[index + 1]);
+        }
+        int extentCount = count;
+        int minOffset = contentOffset;
+        int block = Encoding.readShort(image, headerOffset + FIRST_FREE_BLOCK_OFFSET);
+        for (; block != 0; block = Encoding.readShort(image, block)) {
+            if (block < minOffset || block >= pageSize || Encoding.readShort(image, block + 2) < MIN_CELL_SIZE) {
+                throw new DatabaseFormatException(pageNumber, "the free block at offset " + block + " is invalid");
+            }
+            sizes[block] = (char) Encoding.readShort(image, block + 2);
+            minOffset = block + sizes[block];
+            extentCount++;
+        }
+        int fragmentSize = 0;
+        int offset = contentOffset;
+        while (offset < sizes.length) {
+            int size = sizes[offset];
+            if (size == 0) {
+                fragmentSize++;
+                offset++;
+            } else {
+                sizes[offset] = 0;
+                extentCount--;
+                offset += size;
+            }
+        }
+        if (offset != pageSize
+                || extentCount != 0
+                || fragmentSize != (image[headerOffset + FRAGMENT_SIZE_OFFSET] & 255)) {
+            throw new DatabaseFormatException(pageNumber, "its cells and free blocks overlap or leave gaps");
+        }
+    }
+
+    /** Copies the cells into descending order, with one copy for each range that is already in that order. */
+    private void compactCells() {
+        bytes = compactedCells;
+        int pointerSize = isLeaf ? 0 : CHILD_POINTER_SIZE;
+        int minSize = order.isIndex() ? MIN_CELL_SIZE : 0;
+        int target = pageSize;
+        int rangeStart = 0;
+        int rangeEnd = 0;
+        for (int index = 0; index < count; index++) {
+            int start = bounds[index + 1] + pointerSize;
+            int end = Math.max(cellEnds[index], start + minSize);
+            if (end != rangeStart) {
+                System.arraycopy(image, rangeStart, bytes, target, rangeEnd - rangeStart);
+                rangeEnd = end;
+            }
+            rangeStart = start;
+            target -= end - start;
+            bounds[index + 1] = target;
+        }
+        System.arraycopy(image, rangeStart, bytes, target, rangeEnd - rangeStart);
+    }
+
+    private void abbreviateKeys() throws IOException {
+        boolean isAscendingPair = order.isAscendingPair();
+        byte[] cells = bytes;
+        for (int index = 0; index < count; index++) {
+            int offset = bounds[index + 1];
+            int firstType = cells[offset + 2];
+            int secondType = cells[offset + 3];
+            if (isAscendingPair && cells[offset + 1] == 3 && ((firstType | secondType) & ~15) == 0) {
+                int firstSize = SerialTypes.getSize(firstType);
+                long highKey = abbreviateSmallField(cells, offset + 4, firstType);
+                long lowKey = abbreviateSmallField(cells, offset + 4 + firstSize, secondType);
+                highKeys[index] = highKey;
+                lowKeys[index] = lowKey;
+                if (KeyOrder.isExact(highKey | lowKey)
+                        && cells[offset] == 3 + firstSize + SerialTypes.getSize(secondType)) {
+                    continue;
+                }
+            }
+            wrapKey(index, keyReader, order.getFieldCount());
+            highKeys[index] = order.computeHighKey(keyReader);
+            lowKeys[index] = order.computeLowKey(keyReader, order.getFieldCount(), highKeys[index]);
+        }
+    }
+
+    /** Abbreviates NULL or an integer of at most four bytes. */
+    private static long abbreviateSmallField(byte[] cells, int offset, int type) {
+        if (type >= 1 && type <= Integer.BYTES) {
+            return (long) (Encoding.readInt(cells, offset) >> (Integer.SIZE - Byte.SIZE * type)) << 1;
+        }
+        if (type == SerialTypes.ZERO || type == SerialTypes.ONE) {
+            return 2L * (type - SerialTypes.ZERO);
+        }
+        return type == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : NO_ABBREVIATION;
+    }
+}
