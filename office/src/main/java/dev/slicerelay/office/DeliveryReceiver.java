@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.protocol.Message;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,11 @@ final class DeliveryReceiver {
     /** Deleted keys compress so well that half a million fit the spool's memory. */
     private static final int MIN_STREAMING_ROW_COUNT = 20_000;
 
+    /** From this size on, a catch-up on a slow link must be applied while it arrives to end within 30 s. */
+    private static final int MIN_BLOCKING_STREAM_ROW_COUNT = 1_000_000;
+
+    private static final int MIN_QUEUED_ROW_COUNT = 20_000;
+
     private final OfficeDatabase database;
     private final Spool spool;
     private final OfficeSession.Environment environment;
@@ -33,6 +40,7 @@ final class DeliveryReceiver {
     private @Nullable Reception reception;
     private @Nullable StreamingApply streaming;
     private long lastChunkMillis;
+    private boolean hasCommittedOnConnection;
     private Instant receiveTime = Instant.EPOCH;
 
     /** The delivery in the spool. An {@code id} of 0 cannot resume. */
@@ -99,12 +107,37 @@ final class DeliveryReceiver {
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
             streaming.onChunkSpooled();
-        } else if (executor != null && (spool.isOnDisk() || spool.getRowCount() >= MIN_STREAMING_ROW_COUNT)) {
+        } else if (executor != null && mayStream(current.begin())) {
             long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
             if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
                 spool.moveToDisk();
-                streaming = StreamingApply.start(executor, database, current.schema(), current.begin(), spool);
+                StreamingApply apply = new StreamingApply(database, spool);
+                boolean needsTurn = needsTurn(current.begin().expectedRowCount());
+                executor.execute(() -> runDelivery(
+                        needsTurn, apply::isCancelled, () -> apply.runTransaction(current.schema(), current.begin())));
+                streaming = apply;
             }
+        }
+    }
+
+    /** Only a large catch-up may block local writers while it waits for the network. A page merge never does. */
+    private boolean mayStream(Message.Begin begin) {
+        return (spool.isOnDisk() || spool.getRowCount() >= MIN_STREAMING_ROW_COUNT)
+                && (!database.blocksLocalWriters()
+                        || (!hasCommittedOnConnection && begin.expectedRowCount() >= MIN_BLOCKING_STREAM_ROW_COUNT));
+    }
+
+    /** A delivery that mostly deletes is the shorter job, and revokes rows, so it does not wait. */
+    private boolean needsTurn(long rowCount) {
+        return rowCount >= MIN_QUEUED_ROW_COUNT && spool.getDeletedRowCount() <= spool.getRowCount() / 2;
+    }
+
+    private void runDelivery(boolean needsTurn, BooleanSupplier isCancelled, Runnable delivery) {
+        MachineQueue queue = environment.queue();
+        if (queue != null && needsTurn) {
+            queue.runInTurn(isCancelled, delivery);
+        } else {
+            delivery.run();
         }
     }
 
@@ -115,8 +148,12 @@ final class DeliveryReceiver {
             throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
         }
         if (streaming == null || !streaming.commitDelivery(to)) {
-            database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount());
+            runDelivery(
+                    needsTurn(spool.getRowCount()),
+                    () -> false,
+                    () -> database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount()));
         }
+        hasCommittedOnConnection = true;
         AppliedDelivery delivery = new AppliedDelivery(
                 to,
                 spool.getTableNames(completed.schema()),
@@ -131,6 +168,7 @@ final class DeliveryReceiver {
 
     /** Ends the reception of a closed connection, and keeps the spool only if its transfer can resume. */
     void suspendTransfer() {
+        hasCommittedOnConnection = false;
         reception = null;
         cancelStreaming();
         if (transfer != null && transfer.id() == 0) {

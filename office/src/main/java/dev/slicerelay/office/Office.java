@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
 import dev.slicerelay.office.apply.FatalDatabaseException;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
@@ -56,6 +57,7 @@ public final class Office implements AutoCloseable {
     private final @Nullable DeliveryLog deliveryLog;
     private final List<Consumer<AppliedDelivery>> listeners;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final MachineQueue queue = MachineQueue.forCurrentUser();
     private final Thread thread;
 
     private volatile @Nullable Throwable failure;
@@ -144,8 +146,9 @@ public final class Office implements AutoCloseable {
                         MonotonicClock::getMonotonicMillis,
                         InstantSource.system(),
                         inspectionExecutor,
-                        Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start),
-                new SessionListener(database));
+                        Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start,
+                        queue),
+                new SessionListener());
         try (database;
                 inspectionExecutor;
                 session) {
@@ -170,16 +173,10 @@ public final class Office implements AutoCloseable {
 
     private final class SessionListener implements OfficeSession.Listener {
         /**
-         * While large deliveries queue for the machine, an acknowledgement follows the start of its delivery by at least this.
+         * While large deliveries occupy the machine, an acknowledgement follows the start of its delivery by at least this.
          * The relay then merges more horizons into the next delivery, which costs less CPU for each row.
          */
         private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(550);
-
-        private final OfficeDatabase database;
-
-        SessionListener(OfficeDatabase database) {
-            this.database = database;
-        }
 
         @Override
         public void onApplied(AppliedDelivery delivery) {
@@ -193,7 +190,7 @@ public final class Office implements AutoCloseable {
                             e);
                 }
             }
-            if (database.isMachineContended()) {
+            if (queue.isContended()) {
                 Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
                         .abs();
                 LockSupport.parkNanos(CONTENDED_INTERVAL.minus(elapsed).toNanos());

@@ -7,6 +7,7 @@ import dev.slicerelay.office.ConnectionState.AwaitingWelcome;
 import dev.slicerelay.office.ConnectionState.Connected;
 import dev.slicerelay.office.ConnectionState.Disconnected;
 import dev.slicerelay.office.ConnectionState.Welcomed;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
@@ -64,15 +65,17 @@ public final class OfficeSession implements AutoCloseable {
      * @param wallClock only stamps {@link AppliedDelivery} and identifies this run of the office
      * @param inspectionExecutor runs tasks one at a time, in order
      * @param applyExecutor runs a blocking task on another thread; if null, only complete deliveries are applied
+     * @param queue gives large deliveries their turn; if null, none waits
      */
     public record Environment(
             LongSupplier monotonicMillis,
             InstantSource wallClock,
             Executor inspectionExecutor,
-            @Nullable Executor applyExecutor) {
+            @Nullable Executor applyExecutor,
+            @Nullable MachineQueue queue) {
         /** Creates an environment for a single thread, as in a simulation. */
         public Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor inspectionExecutor) {
-            this(monotonicMillis, wallClock, inspectionExecutor, null);
+            this(monotonicMillis, wallClock, inspectionExecutor, null, null);
         }
     }
 

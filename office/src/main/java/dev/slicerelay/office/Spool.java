@@ -4,6 +4,7 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Operation;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.AbstractSet;
@@ -27,6 +28,7 @@ public final class Spool implements Iterable<Chunk> {
     private @Nullable SpoolFile file;
     private int chunkCount;
     private long rowCount;
+    private long deletedRowCount;
     private long byteCount;
     /** The size that the spool had reached when a write last failed. */
     private long failedRowCount = Long.MAX_VALUE;
@@ -48,6 +50,7 @@ public final class Spool implements Iterable<Chunk> {
         chunks.add(chunk);
         chunkCount++;
         rowCount += chunk.rowCount();
+        deletedRowCount += chunk.operation() == Operation.DELETE ? chunk.rowCount() : 0;
         byteCount += chunk.payload().length;
         if (chunk.rowCount() > 0) {
             tables.set(chunk.table());
@@ -100,6 +103,10 @@ public final class Spool implements Iterable<Chunk> {
         return rowCount;
     }
 
+    long getDeletedRowCount() {
+        return deletedRowCount;
+    }
+
     long getByteCount() {
         return byteCount;
     }
@@ -142,6 +149,7 @@ public final class Spool implements Iterable<Chunk> {
         tables.clear();
         chunkCount = 0;
         rowCount = 0;
+        deletedRowCount = 0;
         byteCount = 0;
         SpoolFile discarded = file;
         file = null;

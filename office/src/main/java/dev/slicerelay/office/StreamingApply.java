@@ -10,7 +10,6 @@ import dev.slicerelay.protocol.Message.Chunk;
 import java.util.Iterator;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * A transaction, on another thread, that applies a delivery while its last chunks are still arriving.
  *
  * <p>It reads from the spool, so a rollback loses no chunk. It commits only after {@link #commitDelivery}. Until it is done
- * it owns the database, and the session's thread, which calls every method here, must not use that.
+ * it owns the database, and the session's thread must not use that.
  */
 final class StreamingApply {
     private static final Logger LOG = LoggerFactory.getLogger(StreamingApply.class);
@@ -40,7 +39,8 @@ final class StreamingApply {
     private @Nullable Position target;
     private boolean cancelled;
 
-    private StreamingApply(OfficeDatabase database, Spool spool) {
+    /** {@code spool} must be {@linkplain Spool#isOnDisk on disk}. */
+    StreamingApply(OfficeDatabase database, Spool spool) {
         this.database = database;
         this.spool = spool;
         chunkCount = spool.getChunkCount();
@@ -55,12 +55,8 @@ final class StreamingApply {
                 && remainingMillis <= Math.max(DEFAULT_OVERLAP_MILLIS, expectedRowCount / APPLIED_ROWS_PER_MILLI);
     }
 
-    /** Starts to apply {@code spool}, which must be {@linkplain Spool#isOnDisk on disk}. */
-    static StreamingApply start(
-            Executor executor, OfficeDatabase database, Schema schema, Message.Begin begin, Spool spool) {
-        StreamingApply apply = new StreamingApply(database, spool);
-        executor.execute(() -> apply.runTransaction(schema, begin));
-        return apply;
+    synchronized boolean isCancelled() {
+        return cancelled;
     }
 
     synchronized void onChunkSpooled() {
@@ -79,7 +75,6 @@ final class StreamingApply {
 
     /** Waits until the transaction has rolled back, unless it has already ended. */
     void cancelDelivery() {
-        database.cancelQueuing();
         synchronized (this) {
             cancelled = true;
             notifyAll();
@@ -87,7 +82,8 @@ final class StreamingApply {
         committed.join();
     }
 
-    private void runTransaction(Schema schema, Message.Begin begin) {
+    /** Runs on the other thread. */
+    void runTransaction(Schema schema, Message.Begin begin) {
         try {
             database.applyDelivery(schema, begin.from(), this::getTarget, ChunkIterator::new, begin.expectedRowCount());
             committed.complete(true);

@@ -9,7 +9,6 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -23,9 +22,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     @Nullable
     RuntimeException failure;
 
-    /** A delivery waits for this, as for a permit. */
-    CompletableFuture<Boolean> admission = CompletableFuture.completedFuture(true);
-
+    boolean blocksLocalWriters;
     int transactionCount;
     int retryCount;
     int remainingRetryStepCount;
@@ -67,7 +64,6 @@ final class FakeOfficeDatabase implements OfficeDatabase {
             long expectedRowCount) {
         throwFailure();
         transactionCount++;
-        admission.join();
         List<Message.Chunk> uncommitted = new ArrayList<>();
         chunks.forEach(uncommitted::add);
         appliedChunks.addAll(uncommitted);
@@ -76,8 +72,8 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public void cancelQueuing() {
-        admission.complete(false);
+    public boolean blocksLocalWriters() {
+        return blocksLocalWriters;
     }
 
     @Override

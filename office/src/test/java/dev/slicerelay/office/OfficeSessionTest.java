@@ -2,6 +2,7 @@ package dev.slicerelay.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
@@ -9,6 +10,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.Message;
@@ -23,10 +25,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,10 +57,14 @@ class OfficeSessionTest {
     @TempDir
     static Path spoolDirectory;
 
+    @TempDir
+    static Path queueDirectory;
+
     private final FakeOfficeDatabase database = new FakeOfficeDatabase();
     private final Queue<Runnable> inspectionTasks = new ArrayDeque<>();
     private final Recorder recorder = new Recorder();
     private final List<Thread> applyThreads = new ArrayList<>();
+    private final MachineQueue queue = new MachineQueue(queueDirectory.resolve("lock"), 1, Duration.ofHours(1));
     private long nowMillis;
     private final OfficeSession session = new OfficeSession(
             database,
@@ -67,7 +73,8 @@ class OfficeSessionTest {
                     () -> nowMillis,
                     () -> Instant.ofEpochMilli(nowMillis),
                     inspectionTasks::add,
-                    task -> applyThreads.add(Thread.ofPlatform().daemon().start(task))),
+                    task -> applyThreads.add(Thread.ofPlatform().daemon().start(task)),
+                    queue),
             recorder);
 
     @Test
@@ -307,19 +314,43 @@ class OfficeSessionTest {
         return (Message.Hello) recorder.sent.getFirst();
     }
 
-    /** Receives 6 of 10 chunks, the last of which starts the transaction. */
     @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void disconnectionTakesAStreamingDeliveryOutOfTheMachinesQueue() {
-        database.admission = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.MINUTES);
-        startStreaming();
+        queue.runInTurn(() -> false, () -> {
+            reconnectSession();
+            receiveHalfOfDelivery(Position.NONE, 500_000);
+            await().until(queue::isContended);
 
-        session.onDisconnected();
+            session.onDisconnected();
+        });
 
-        assertThat(database.admission).isCompletedWithValue(false);
         assertThat(database.appliedChunks).isEmpty();
         assertThat(session.hasResumableWork()).isTrue();
     }
 
+    @Test
+    void blocksLocalWritersDuringTheTransferOfALargeCatchUpOnly() {
+        database.blocksLocalWriters = true;
+        reconnectSession();
+        receiveHalfOfDelivery(Position.NONE, 500_000);
+        receiveMessages(new Message.Commit(FIRST));
+        receiveHalfOfDelivery(FIRST, 2_000_000);
+        assertThat(applyThreads).isEmpty();
+
+        reconnectSession();
+        receiveHalfOfDelivery(FIRST, 2_000_000);
+        assertThat(applyThreads).hasSize(1);
+        session.close();
+    }
+
+    private void receiveHalfOfDelivery(Position from, int rowCount) {
+        receiveMessages(new Message.Begin(from, 5, 0, rowCount));
+        advanceClock(1_000);
+        receiveMessages(new Message.Chunk(0, Operation.INSERT, null, rowCount / 2, new byte[1]));
+    }
+
+    /** Receives 6 of 10 chunks, the last of which starts the transaction. */
     private void startStreaming() {
         reconnectSession();
         receiveMessages(new Message.Begin(Position.NONE, 5, 0, 10));

@@ -52,13 +52,10 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Erases the values of removed rows from a SQLite database's files, and closes its inspections. It rewrites the file. */
     default void eraseRemovedValues() {}
 
-    /** Returns whether the large deliveries of offices on this machine are queuing for its cores. It affects only speed. */
-    default boolean isMachineContended() {
+    /** Returns whether a delivery blocks every local writer, and should therefore not wait for the network. */
+    default boolean blocksLocalWriters() {
         return false;
     }
-
-    /** Takes the delivery that another thread is applying out of that queue, so that it can roll back without delay. */
-    default void cancelQueuing() {}
 
     @Override
     void close();

@@ -10,9 +10,6 @@ public interface Backend extends AutoCloseable {
     /** Opens a connection in a read transaction, whose snapshot is fixed by its first query. */
     Dialect openReader() throws SQLException;
 
-    /** Returns the permit that the writer's transactions use. */
-    LoadPermit getPermit();
-
     /** Erases deleted values from the files, if the office process owns them. No transaction of the office may be open. */
     default void eraseRemovedValues() throws SQLException {}
 

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.sql.SQLException;
@@ -160,13 +161,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public boolean isMachineContended() {
-        return backend.getPermit().isContended();
-    }
-
-    @Override
-    public void cancelQueuing() {
-        backend.getPermit().cancelWaits();
+    public boolean blocksLocalWriters() {
+        return backend instanceof SqliteBackend;
     }
 
     @Override

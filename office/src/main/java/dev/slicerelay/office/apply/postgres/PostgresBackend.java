@@ -10,7 +10,6 @@ import dev.slicerelay.model.SessionProbe;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -26,7 +25,7 @@ public final class PostgresBackend implements Backend {
     private static final Set<String> CONFIGURATION_ERRORS = Set.of("28000", "28P01", "3D000");
 
     private final Surrogates surrogates = new Surrogates();
-    private final LoadPermit permit = new LoadPermit();
+
     private final PostgresUrl url;
     private volatile boolean sessionVerified;
 
@@ -37,10 +36,8 @@ public final class PostgresBackend implements Backend {
     @Override
     public Dialect openWriter() throws SQLException {
         try {
-            return openConnection(
-                    permit,
-                    "SELECT pg_advisory_lock(" + LOCK_KEY
-                            + "); SET slicerelay.applying = on; SET slicerelay.guarding = on");
+            return openConnection("SELECT pg_advisory_lock(" + LOCK_KEY
+                    + "); SET slicerelay.applying = on; SET slicerelay.guarding = on");
         } catch (SQLException e) {
             if (TableLocks.LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
                 throw new ConfigurationException("another office process is using the database " + url, e);
@@ -52,14 +49,7 @@ public final class PostgresBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        return openConnection(
-                new LoadPermit(),
-                "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    }
-
-    @Override
-    public LoadPermit getPermit() {
-        return permit;
+        return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
 
     private SqlSession openSession(Properties properties) throws SQLException {
@@ -73,7 +63,7 @@ public final class PostgresBackend implements Backend {
         }
     }
 
-    private Dialect openConnection(LoadPermit connectionPermit, String setupSql) throws SQLException {
+    private Dialect openConnection(String setupSql) throws SQLException {
         Properties properties = url.properties();
         properties.putIfAbsent("ApplicationName", "slicerelay office");
         // With binary transfer, getString returns the driver's text form instead of the server's.
@@ -98,8 +88,7 @@ public final class PostgresBackend implements Backend {
             session.executeSql(setupSql);
             int moneyFractionDigits = (int) session.queryLong("SELECT scale(0::money::numeric)");
             session.getConnection().setAutoCommit(false);
-            return new PostgresDialect(
-                    session, new PostgresValueCodec(surrogates, moneyFractionDigits), connectionPermit);
+            return new PostgresDialect(session, new PostgresValueCodec(surrogates, moneyFractionDigits));
         } catch (SQLException | ConfigurationException e) {
             session.close();
             throw e;

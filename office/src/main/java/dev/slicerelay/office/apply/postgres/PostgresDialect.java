@@ -5,7 +5,6 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -41,10 +40,10 @@ final class PostgresDialect implements Dialect {
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
-    PostgresDialect(SqlSession session, PostgresValueCodec codec, LoadPermit permit) {
+    PostgresDialect(SqlSession session, PostgresValueCodec codec) {
         this.session = session;
         localWrites = new LocalWrites(session);
-        rowStatements = new PostgresRowStatements(this, codec, permit);
+        rowStatements = new PostgresRowStatements(this, codec);
     }
 
     @Override

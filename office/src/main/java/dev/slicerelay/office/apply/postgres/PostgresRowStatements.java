@@ -11,7 +11,6 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -43,15 +42,13 @@ final class PostgresRowStatements implements RowStatements {
 
     private final Dialect dialect;
     private final ValueCodec codec;
-    private final LoadPermit permit;
     private final Map<WriteKey, ArrayStatement> writes = new HashMap<>();
     private boolean loading;
     private long insertedRowCount;
 
     private record WriteKey(BoundTable table, Operation operation, List<Integer> columns) {}
 
-    PostgresRowStatements(Dialect dialect, ValueCodec codec, LoadPermit permit) {
-        this.permit = permit;
+    PostgresRowStatements(Dialect dialect, ValueCodec codec) {
         this.dialect = dialect;
         this.codec = codec;
     }
@@ -68,7 +65,6 @@ final class PostgresRowStatements implements RowStatements {
 
     void endTransaction() {
         loading = false;
-        permit.releasePermit();
     }
 
     @Override
@@ -91,7 +87,6 @@ final class PostgresRowStatements implements RowStatements {
             return insertRows(table, rows);
         }
         loading = true;
-        permit.admitWrites(rows.size());
         insertedRowCount += rows.size();
         int[] count = new int[1];
         SQLException error = dialect.runInSavepoint(
@@ -101,7 +96,6 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
-        permit.admitWrites(rows.size());
         ArrayStatement update = getWrite(table, Operation.UPDATE, columns);
         List<Lookup.Match> identities = listIdentities(table, columns);
         if (identities.isEmpty()) {
@@ -149,7 +143,6 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        permit.admitDeletes(keys.size());
         return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
     }
 

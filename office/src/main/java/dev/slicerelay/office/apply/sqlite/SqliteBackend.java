@@ -6,7 +6,6 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,7 +36,6 @@ public final class SqliteBackend implements Backend {
     private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
     private final Surrogates surrogates = new Surrogates();
-    private final LoadPermit permit = new LoadPermit();
     private final Path file;
     private final FileChannel lockChannel;
     private @Nullable FileIdentity writtenFile;
@@ -111,7 +109,7 @@ public final class SqliteBackend implements Backend {
                 "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                 "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
         writtenFile = FileIdentity.readIdentity(file);
-        return new SqliteDialect(session, surrogates, permit, file);
+        return new SqliteDialect(session, surrogates, file);
     }
 
     private SqlSession openSession(String... setupStatements) throws SQLException {
@@ -140,7 +138,7 @@ public final class SqliteBackend implements Backend {
     @Override
     public Dialect openReader() throws SQLException {
         SqlSession session = openSession("PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
-        return new SqliteDialect(session, surrogates, new LoadPermit(), null);
+        return new SqliteDialect(session, surrogates, null);
     }
 
     @Override
@@ -148,11 +146,6 @@ public final class SqliteBackend implements Backend {
         try (SqlSession session = openSession("PRAGMA fullfsync = ON")) {
             RemovedValueEraser.eraseValues(session);
         }
-    }
-
-    @Override
-    public LoadPermit getPermit() {
-        return permit;
     }
 
     @Override

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -46,7 +46,7 @@ final class SqliteDialect implements Dialect {
     private final SqliteRowStatements rowStatements;
     private final OrphanScanner orphans;
     private final RollbackTriggers rollbackTriggers;
-    private final LoadPermit permit;
+    private final MachineQueue queue = MachineQueue.forCurrentUser();
     /** Null for a reader. */
     private @Nullable WriteAheadLog log;
 
@@ -57,18 +57,16 @@ final class SqliteDialect implements Dialect {
     private long dataVersion;
     private boolean enforcingForeignKeys = true;
 
-    SqliteDialect(SqlSession session, Surrogates surrogates, LoadPermit permit, @Nullable Path writtenFile)
-            throws SQLException {
-        this.permit = permit;
+    SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
         this.session = session;
         ExactNumberFunction.registerFunction(session.getConnection());
         orphans = new OrphanScanner(session);
         rollbackTriggers = new RollbackTriggers(session);
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
-        rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding), permit);
+        rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding));
         dataVersion = session.queryLong("PRAGMA data_version");
-        log = writtenFile == null ? null : WriteAheadLog.openLog(writtenFile, session, permit::isContended);
+        log = writtenFile == null ? null : WriteAheadLog.openLog(writtenFile, session, queue::isContended);
     }
 
     WriteAheadLog getLog() {
@@ -184,7 +182,7 @@ final class SqliteDialect implements Dialect {
         log = null;
         files.close();
         enlargePages();
-        log = WriteAheadLog.openLog(files.getPath(), session, permit::isContended);
+        log = WriteAheadLog.openLog(files.getPath(), session, queue::isContended);
         // Reopening the WAL changes data_version, which would request an audit.
         long version = session.queryLong("PRAGMA data_version");
         if (!hasLocalTables()) {
@@ -292,13 +290,11 @@ final class SqliteDialect implements Dialect {
         }
         rowStatements.dropGuards();
         rollbackTriggers.restoreTriggers();
-        permit.releasePermit();
         getLog().commitTransaction();
     }
 
     @Override
     public void rollbackTransaction() throws SQLException {
-        permit.releasePermit();
         if (log == null) {
             SqliteSessions.rollbackSession(session);
         } else {
@@ -345,7 +341,6 @@ final class SqliteDialect implements Dialect {
 
     @Override
     public void close() throws SQLException {
-        permit.releasePermit();
         if (log == null) {
             session.close();
         } else {

@@ -10,7 +10,6 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
-import dev.slicerelay.office.apply.dialect.LoadPermit;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -30,26 +29,21 @@ import org.sqlite.core.CoreStatement;
 
 /** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
-    /** These threads shorten a large index build by a third, for half as much CPU time again. More gain nothing. */
-    private static final int SORT_THREAD_COUNT = 2;
 
     private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final NumericBlobMonitor blobs;
-    private final LoadPermit permit;
     private final SqliteTriggerGuard guard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
-    private boolean sortsInParallel;
     private @Nullable StagingTable staging;
     private @Nullable PreparedGroup lastGroup;
 
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
     private record PreparedGroup(Template template, PreparedStatement statement) {}
 
-    SqliteRowStatements(Dialect dialect, SqliteValueCodec codec, LoadPermit permit) {
-        this.permit = permit;
+    SqliteRowStatements(Dialect dialect, SqliteValueCodec codec) {
         this.dialect = dialect;
         session = dialect.getSession();
         this.codec = codec;
@@ -115,7 +109,6 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
         blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
-        admitWrites(rows);
         if (staging != null) {
             return executeRows(table, staging.getStatements().getInsert(true), rows, true);
         }
@@ -125,7 +118,6 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public int updateRows(BoundTable table, List<Integer> columns, RowBatch rows) throws SQLException {
         blobs.inspectWrites(table.getTable(), columns, rows);
-        admitWrites(rows);
         return executeRows(table, getStatements(table).getUpdate(columns), rows, false);
     }
 
@@ -141,7 +133,6 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        permit.admitDeletes(keys.size());
         boolean hasNull = false;
         for (int index = 0; index < keys.size(); index++) {
             hasNull |= keys.getRow(index).isNull(0);
@@ -270,14 +261,6 @@ final class SqliteRowStatements implements RowStatements {
             while (result.next()) {
                 consumer.accept(decoder.decodeValues(values));
             }
-        }
-    }
-
-    private void admitWrites(RowBatch rows) throws SQLException {
-        permit.admitWrites(rows.size());
-        if (permit.allowsWorkerThreads() != sortsInParallel) {
-            session.executeSql("PRAGMA threads = " + (sortsInParallel ? 0 : SORT_THREAD_COUNT));
-            sortsInParallel = !sortsInParallel;
         }
     }
 

@@ -1,0 +1,125 @@
+package dev.slicerelay.office.apply;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits how many offices of one user on one machine apply a large delivery at once. An office waits for its turn before it
+ * locks its database. Without turns, each would get a fraction of a core, and block its local writers until all are done.
+ *
+ * <p>Turn {@code i} is a lock on byte {@code i} of a file, so a crash releases it. The file's modification time tells when
+ * most cores were last taken. All this affects only speed (journal/apply-strategies.md). Thread-safe.
+ */
+public final class MachineQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(MachineQueue.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final long CONTENTION_MILLIS = 3_000;
+
+    private final File file;
+    private final int coreCount;
+    private final Duration timeout;
+
+    /** An office continues without a turn after {@code timeout}. */
+    public MachineQueue(Path file, int coreCount, Duration timeout) {
+        this.file = file.toFile();
+        this.coreCount = coreCount;
+        this.timeout = timeout;
+    }
+
+    /** Returns the queue that all offices of this user share. */
+    public static MachineQueue forCurrentUser() {
+        // Services with systemd's PrivateTmp share /dev/shm, but not the temporary directory.
+        String directory =
+                System.getProperty("os.name").equals("Linux") ? "/dev/shm" : System.getProperty("java.io.tmpdir");
+        String name = "slicerelay-"
+                + Integer.toHexString(System.getProperty("user.name").hashCode()) + ".lock";
+        return new MachineQueue(
+                Path.of(System.getProperty("slicerelay.queueDirectory", directory), name),
+                Runtime.getRuntime().availableProcessors(),
+                Duration.ofSeconds(10));
+    }
+
+    /** Returns whether large deliveries have recently occupied most of the machine's cores. */
+    public boolean isContended() {
+        // The file is empty until the first contention.
+        return Math.abs(System.currentTimeMillis() - file.lastModified()) < CONTENTION_MILLIS && file.length() > 0;
+    }
+
+    /** Runs {@code action} in a turn, or without one after the timeout or once {@code isCancelled} returns true. */
+    public void runInTurn(BooleanSupplier isCancelled, Runnable action) {
+        try (FileChannel _ = awaitTurn(isCancelled)) {
+            action.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot close " + file, e);
+        }
+    }
+
+    /** Returns the channel to close at the end of the turn. */
+    private @Nullable FileChannel awaitTurn(BooleanSupplier isCancelled) {
+        FileChannel channel = null;
+        try {
+            channel = FileChannel.open(
+                    file.toPath(),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    LinkOption.NOFOLLOW_LINKS);
+            requireOwnFile();
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            while (!tryTakeTurn(channel) && !isCancelled.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        } catch (IOException e) {
+            LOG.debug("Continuing without a turn from {}", file, e);
+        }
+        return channel;
+    }
+
+    private void requireOwnFile() throws IOException {
+        Path path = file.toPath();
+        UserPrincipal user = path.getFileSystem()
+                .getUserPrincipalLookupService()
+                .lookupPrincipalByName(System.getProperty("user.name"));
+        if (!Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+            throw new IOException("the file belongs to another user, whose locks could delay every large delivery");
+        }
+    }
+
+    /** There are more turns than cores, because a turn includes the wait for the disk. */
+    private boolean tryTakeTurn(FileChannel channel) throws IOException {
+        int turnCount = coreCount + coreCount / 2;
+        int turn = 0;
+        while (turn < turnCount && !tryLockByte(channel, turn)) {
+            turn++;
+        }
+        if (turn >= Math.max(1, coreCount / 2)) {
+            // Files.setLastModifiedTime would open and close the file, which releases the lock.
+            channel.write(ByteBuffer.allocate(1), turnCount);
+        }
+        return turn < turnCount;
+    }
+
+    private static boolean tryLockByte(FileChannel channel, int offset) throws IOException {
+        try {
+            return channel.tryLock(offset, 1, false) != null;
+        } catch (OverlappingFileLockException _) {
+            // Another office in this process has the lock.
+            return false;
+        }
+    }
+}
