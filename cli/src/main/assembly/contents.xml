@@ -25,6 +25,7 @@
       <includes>
         <include>org.xerial:sqlite-jdbc</include>
         <include>com.github.luben:zstd-jni</include>
+        <include>org.conscrypt:conscrypt-openjdk-uber</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
@@ -33,6 +34,7 @@
           <include>org/sqlite/native/Linux/aarch64/*</include>
           <include>linux/amd64/*</include>
           <include>linux/aarch64/*</include>
+          <include>META-INF/native/*.so</include>
         </includes>
       </unpackOptions>
     </dependencySet>

@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.Provider;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -14,6 +15,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Opens TLS 1.3 connections to relays that hold the private key of one pinned certificate. Thread-safe. */
 public final class TlsClient {
@@ -22,15 +24,25 @@ public final class TlsClient {
     /** Only the C2 compiler uses AES instructions. Without it ChaCha20 is over 3 times faster (journal/tls.md). */
     public static final String CIPHER_SUITE = "TLS_CHACHA20_POLY1305_SHA256";
 
+    /** The class of a native provider, which decrypts four times as fast. The launcher sets it for offices on Linux. */
+    private static final @Nullable String PROVIDER_CLASS = System.getProperty("slicerelay.tlsProvider");
+
     private final SSLContext context;
     private final SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
 
     /** Trusts only the certificate whose SHA-256 hash is {@code fingerprint}. */
     public TlsClient(String fingerprint) {
         try {
-            context = SSLContext.getInstance(PROTOCOL);
+            context = PROVIDER_CLASS == null
+                    ? SSLContext.getInstance(PROTOCOL)
+                    : SSLContext.getInstance(
+                            PROTOCOL,
+                            Class.forName(PROVIDER_CLASS)
+                                    .asSubclass(Provider.class)
+                                    .getConstructor()
+                                    .newInstance());
             context.init(new KeyManager[0], new TrustManager[] {new PinnedTrustManager(fingerprint)}, null);
-        } catch (GeneralSecurityException e) {
+        } catch (GeneralSecurityException | ReflectiveOperationException e) {
             throw new IllegalStateException("cannot initialize " + PROTOCOL, e);
         }
         parameters.setNamedGroups(new String[] {"x25519"});
