@@ -1,64 +1,59 @@
 package dev.slicerelay.sqlitefile.wal;
 
 import dev.slicerelay.io.FileOperations;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
-import java.nio.file.Path;
 
-/** Appends checksummed frames to a WAL through a buffer, and reads the page of any frame. Frame numbers start at 1. */
-final class FrameWriter {
+/** Appends checksummed frames to a WAL, and reads the page of any frame. Frame numbers start at 1. */
+final class FrameWriter implements Closeable {
     private static final int WAL_HEADER_BYTES = 32;
     private static final int FRAME_HEADER_BYTES = 24;
+    private static final int PAGE_COUNT_OFFSET = 4;
     private static final int SALT_OFFSET = 8;
     private static final int CHECKSUM_OFFSET = 16;
 
-    /** The JDK copies each write into memory from malloc, which maps new pages for 128 KiB or more. */
-    private static final int BUFFER_BYTES = 120 * 1024;
-
-    private final Path path;
-    private final RandomAccessFile file;
+    private final WalFiles files;
+    private final FileAppender appender;
     private final ReadAheadFile reader;
     private final int pageSize;
-    private final int frameBytes;
-    private final long salt;
     private final int initialFrameCount;
     private final WalChecksum checksum;
-    private final byte[] bytes = new byte[BUFFER_BYTES];
-    private final ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    private final IntBuffer bufferWords;
+    private final ByteOrder checksumOrder;
+    private final byte[] headerBytes = new byte[FRAME_HEADER_BYTES];
+    private final ByteBuffer frameHeader = ByteBuffer.wrap(headerBytes);
+    private final IntBuffer headerWords;
     private final int[] words;
     private int frameCount;
-    private int writtenFrameCount;
 
     FrameWriter(WalFiles files, WalIndexHeader header) throws IOException {
-        path = files.walPath();
-        file = files.wal();
+        this.files = files;
         pageSize = header.getPageSize();
-        frameBytes = FRAME_HEADER_BYTES + pageSize;
-        reader = new ReadAheadFile(file, WAL_HEADER_BYTES, frameBytes, pageSize);
-        salt = header.getSalt();
         checksum = header.getFrameChecksum();
-        bufferWords = buffer.duplicate().order(header.getChecksumOrder()).asIntBuffer();
+        checksumOrder = header.getChecksumOrder();
+        headerWords = frameHeader.duplicate().order(checksumOrder).asIntBuffer();
         words = new int[2 + pageSize / Integer.BYTES];
         initialFrameCount = header.getFrameCount();
         frameCount = initialFrameCount;
-        writtenFrameCount = initialFrameCount;
-        requireLastCommit(header.getPageCount());
+        readLastCommit(header);
+        appender = new FileAppender(files.wal(), files.directWal(), getEndOffset(frameCount));
+        reader = new ReadAheadFile(appender, pageSize, FileAppender.MAX_READ_BYTES);
     }
 
-    /** A recovery would discard frames that do not continue the checksum in the file. */
-    private void requireLastCommit(int pageCount) throws IOException {
-        if (file.length() >= getEndOffset(frameCount)) {
-            file.seek(getEndOffset(frameCount - 1));
-            file.readFully(bytes, 0, FRAME_HEADER_BYTES);
+    /** Fills in the salts. A recovery would discard frames that do not continue the checksum in the file. */
+    private void readLastCommit(WalIndexHeader header) throws IOException {
+        if (files.wal().length() >= getEndOffset(frameCount)) {
+            files.wal().seek(getEndOffset(frameCount - 1));
+            files.wal().readFully(headerBytes);
         }
-        if (buffer.getInt(4) != pageCount
-                || buffer.getLong(SALT_OFFSET) != salt
-                || buffer.getInt(CHECKSUM_OFFSET) != checksum.getFirst()
-                || buffer.getInt(CHECKSUM_OFFSET + 4) != checksum.getSecond()) {
-            throw new IOException("frame " + frameCount + " of " + path + " is not the wal-index's last commit");
+        if (frameHeader.getInt(PAGE_COUNT_OFFSET) != header.getPageCount()
+                || frameHeader.getLong(SALT_OFFSET) != header.getSalt()
+                || frameHeader.getInt(CHECKSUM_OFFSET) != checksum.getFirst()
+                || frameHeader.getInt(CHECKSUM_OFFSET + 4) != checksum.getSecond()) {
+            throw new IOException(
+                    "frame " + frameCount + " of " + files.walPath() + " is not the wal-index's last commit");
         }
     }
 
@@ -71,47 +66,48 @@ final class FrameWriter {
     }
 
     private long getEndOffset(int frame) {
-        return WAL_HEADER_BYTES + (long) frame * frameBytes;
+        return WAL_HEADER_BYTES + (long) frame * (FRAME_HEADER_BYTES + pageSize);
     }
 
     void readPage(int frame, byte[] target) throws IOException {
-        if (frame > writtenFrameCount) {
-            System.arraycopy(bytes, (frame - writtenFrameCount) * frameBytes - pageSize, target, 0, pageSize);
-        } else {
-            reader.readPage(frame - 1, writtenFrameCount, target);
-        }
+        reader.readPage(getEndOffset(frame) - pageSize, target);
     }
 
-    /** {@code pageCount} is the size of the database in a commit frame, and 0 in any other. */
+    /**
+     * {@code pageCount} is the size of the database in a commit frame, and 0 in any other. The frame is incomplete in the file
+     * until a later call.
+     */
     void appendFrame(int pageNumber, byte[] content, int pageCount) throws IOException {
-        if ((frameCount - writtenFrameCount + 1) * frameBytes > BUFFER_BYTES) {
-            flushFrames();
-        }
-        int offset = (frameCount - writtenFrameCount) * frameBytes;
-        buffer.putInt(offset, pageNumber).putInt(offset + 4, pageCount).putLong(offset + SALT_OFFSET, salt);
-        System.arraycopy(content, 0, bytes, offset + FRAME_HEADER_BYTES, pageSize);
-        // Under C1, a bulk copy and a loop over an int array are faster than a loop over the buffer.
-        bufferWords.get(offset / Integer.BYTES, words, 0, 2);
-        bufferWords.get((offset + FRAME_HEADER_BYTES) / Integer.BYTES, words, 2, words.length - 2);
+        frameHeader.putInt(0, pageNumber).putInt(PAGE_COUNT_OFFSET, pageCount);
+        words[0] = headerWords.get(0);
+        words[1] = headerWords.get(1);
+        // Under C1, a bulk copy and a loop over an int array are faster than a loop over the bytes.
+        ByteBuffer.wrap(content).order(checksumOrder).asIntBuffer().get(0, words, 2, words.length - 2);
         checksum.addWords(words);
-        buffer.putInt(offset + CHECKSUM_OFFSET, checksum.getFirst());
-        buffer.putInt(offset + CHECKSUM_OFFSET + 4, checksum.getSecond());
+        frameHeader.putInt(CHECKSUM_OFFSET, checksum.getFirst()).putInt(CHECKSUM_OFFSET + 4, checksum.getSecond());
+        appender.appendBytes(headerBytes, FRAME_HEADER_BYTES);
+        appender.appendBytes(content, pageSize);
         frameCount++;
     }
 
     void flushFrames() throws IOException {
-        file.seek(getEndOffset(writtenFrameCount));
-        file.write(bytes, 0, (frameCount - writtenFrameCount) * frameBytes);
-        writtenFrameCount = frameCount;
+        appender.flushBytes();
     }
 
     void syncFrames() throws IOException {
         flushFrames();
-        FileOperations.syncFile(path, file);
+        FileOperations.syncFile(files.walPath(), files.wal());
     }
 
     /** Frees the disk space of the appended frames, and makes a recovery stop before them. */
     void discardFrames() throws IOException {
-        file.setLength(getEndOffset(initialFrameCount));
+        if (frameCount > initialFrameCount) {
+            files.wal().setLength(getEndOffset(initialFrameCount));
+        }
+    }
+
+    @Override
+    public void close() {
+        appender.close();
     }
 }

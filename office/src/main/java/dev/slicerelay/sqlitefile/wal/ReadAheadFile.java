@@ -5,68 +5,73 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 
 /**
- * Reads a file of equal-sized records. The size of a read doubles while accesses are nearly sequential, and halves
- * otherwise. A single access elsewhere, such as to an interior page between two leaves, leaves the buffer as it is.
+ * Reads pages from a file. The size of a read doubles while accesses are nearly sequential, and halves when they continue
+ * elsewhere. A single access elsewhere, such as to an interior page between two leaves, leaves the buffer as it is.
  */
 final class ReadAheadFile {
-    private static final int MAX_READ_BYTES = 64 * 1024;
+    /** Copying this fraction of a full buffer in vain costs about as much as another read. */
+    private static final int SKIP_DIVISOR = 8;
 
-    /** Copying this many unused records costs about as much as another system call. */
-    private static final int MAX_SKIPPED_COUNT = 3;
-
-    private final RandomAccessFile file;
-    private final int headerBytes;
-    private final int recordBytes;
+    private final Source source;
     private final int pageSize;
     private final byte[] buffer;
-    private int firstIndex;
-    private int bufferedCount;
-    private int missedIndex;
+    private long bufferOffset;
+    private int bufferedBytes;
+    private long missedOffset;
 
-    /** The records follow {@code headerBytes} bytes, and each ends with a page. */
-    ReadAheadFile(RandomAccessFile file, int headerBytes, int recordBytes, int pageSize) {
-        this.file = file;
-        this.headerBytes = headerBytes;
-        this.recordBytes = recordBytes;
-        this.pageSize = pageSize;
-        buffer = new byte[MAX_READ_BYTES / pageSize * recordBytes];
+    /** A file that is read by offset. */
+    interface Source {
+        /** Returns the number of bytes read, which is not positive at the end of the file. */
+        int readBytes(long offset, byte[] target, int targetIndex, int maxLength) throws IOException;
     }
 
-    /** Reads the page of record {@code index}. Records from {@code endIndex} on may still change, and are not buffered. */
-    void readPage(int index, int endIndex, byte[] target) throws IOException {
-        if (index < firstIndex || index >= firstIndex + bufferedCount) {
-            if (isNear(index, firstIndex + bufferedCount)) {
-                fillBuffer(index, 2 * bufferedCount, endIndex);
-            } else if (isNear(index, missedIndex + 1)) {
-                fillBuffer(index, bufferedCount / 2, endIndex);
+    /** Reads through the page cache. */
+    record CachedFile(RandomAccessFile file) implements Source {
+        @Override
+        public int readBytes(long offset, byte[] target, int targetIndex, int maxLength) throws IOException {
+            file.seek(offset);
+            return file.read(target, targetIndex, maxLength);
+        }
+    }
+
+    ReadAheadFile(Source source, int pageSize, int maxReadBytes) {
+        this.source = source;
+        this.pageSize = pageSize;
+        buffer = new byte[maxReadBytes];
+    }
+
+    /** The page at {@code offset} must not have changed since {@code source} first returned any of its bytes. */
+    void readPage(long offset, byte[] target) throws IOException {
+        if (offset < bufferOffset || offset + pageSize > bufferOffset + bufferedBytes) {
+            if (isNear(offset, bufferOffset, bufferedBytes)) {
+                fillBuffer(offset, 2 * bufferedBytes);
+            } else if (isNear(offset, missedOffset + pageSize, 0)) {
+                fillBuffer(offset, bufferedBytes / 2);
             } else {
-                missedIndex = index;
-                file.seek(headerBytes + (index + 1L) * recordBytes - pageSize);
-                readBytes(target, pageSize, pageSize);
+                missedOffset = offset;
+                readAtLeastOnePage(offset, target, pageSize);
                 return;
             }
         }
-        System.arraycopy(buffer, (index - firstIndex + 1) * recordBytes - pageSize, target, 0, pageSize);
+        System.arraycopy(buffer, (int) (offset - bufferOffset), target, 0, pageSize);
     }
 
-    private static boolean isNear(int index, int expectedIndex) {
-        return index >= expectedIndex && index - expectedIndex <= MAX_SKIPPED_COUNT;
+    private boolean isNear(long offset, long rangeOffset, int rangeBytes) {
+        return offset >= rangeOffset && offset <= rangeOffset + rangeBytes + buffer.length / SKIP_DIVISOR;
     }
 
-    private void fillBuffer(int index, int preferredCount, int endIndex) throws IOException {
-        int count = Math.min(Math.max(2, preferredCount), Math.min(buffer.length / recordBytes, endIndex - index));
-        firstIndex = index;
-        bufferedCount = 0;
-        file.seek(headerBytes + (long) index * recordBytes);
-        bufferedCount = readBytes(buffer, recordBytes, count * recordBytes) / recordBytes;
+    private void fillBuffer(long offset, int preferredBytes) throws IOException {
+        bufferOffset = offset;
+        bufferedBytes = 0;
+        bufferedBytes = readAtLeastOnePage(offset, buffer, Math.clamp(preferredBytes, pageSize, buffer.length));
     }
 
-    private int readBytes(byte[] target, int minLength, int maxLength) throws IOException {
+    private int readAtLeastOnePage(long offset, byte[] target, int maxLength) throws IOException {
         int length = 0;
-        while (length < minLength) {
-            int count = file.read(target, length, maxLength - length);
+        while (length < pageSize) {
+            int count = source.readBytes(offset + length, target, length, maxLength - length);
             if (count <= 0) {
-                throw new EOFException("a page is missing at file offset " + file.getFilePointer());
+                throw new EOFException("the file has no page at offset " + offset);
             }
             length += count;
         }

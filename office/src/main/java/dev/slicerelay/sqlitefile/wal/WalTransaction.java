@@ -25,6 +25,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
     private static final int PAGE_COUNT_OFFSET = 28;
     private static final int VALID_FOR_OFFSET = 92;
     private static final int LOCK_BYTE_OFFSET = 1 << 30;
+    private static final int MAX_READ_BYTES = 64 * 1024;
 
     private final BooleanSupplier isLocked;
     private final WalIndexHeader header;
@@ -55,15 +56,16 @@ public final class WalTransaction implements PageTransaction, Closeable {
         pageSize = header.getPageSize();
         initialPageCount = header.getPageCount();
         lockBytePage = LOCK_BYTE_OFFSET / pageSize + 1;
-        database = new ReadAheadFile(files.database(), 0, pageSize, pageSize);
-        log = new FrameWriter(files, header);
+        database = new ReadAheadFile(new ReadAheadFile.CachedFile(files.database()), pageSize, MAX_READ_BYTES);
         index = new WalIndexWriter(files.walIndex(), header);
+        log = new FrameWriter(files, header);
         frames = new FrameTable(requireNonNull(files.walPath().getParent()));
         initialFirstPage = new byte[pageSize];
         try {
             index.readCommittedFrames(frames);
             readPage(1, initialFirstPage);
         } catch (IOException e) {
+            log.close();
             frames.close();
             throw e;
         }
@@ -88,7 +90,7 @@ public final class WalTransaction implements PageTransaction, Closeable {
             throw new IOException("cannot read page " + pageNumber + " of " + initialPageCount);
         }
         if (frame == 0) {
-            database.readPage(pageNumber - 1, initialPageCount, target);
+            database.readPage((pageNumber - 1L) * pageSize, target);
         } else {
             log.readPage(frame, target);
         }
@@ -174,7 +176,8 @@ public final class WalTransaction implements PageTransaction, Closeable {
      */
     @Override
     public void close() throws IOException {
-        try (frames) {
+        try (frames;
+                log) {
             if (state == State.OPEN) {
                 state = State.UNUSABLE;
             }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.DirectFile;
 import dev.slicerelay.sqlitefile.wal.WalFiles;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -31,6 +32,7 @@ final class DatabaseFiles implements AutoCloseable {
     private final WalIndexFile walIndexFile;
     private final RandomAccessFile walContent;
     private final SqlSession lastSession;
+    private @Nullable DirectFile directWal;
     private @Nullable String walLossMessage;
 
     /** A connection must have {@code path} open in WAL mode. */
@@ -59,8 +61,11 @@ final class DatabaseFiles implements AutoCloseable {
     /** Returns descriptors of the files that the write connection has open. Only the writer's thread may use them. */
     WalFiles getWalFiles() throws IOException, SQLException {
         RandomAccessFile content = LockedDescriptors.openFile(database, "r");
+        if (directWal == null) {
+            directWal = new DirectFile(wal.path());
+        }
         requireUnchanged();
-        return new WalFiles(content, wal.path(), walContent, walIndexFile.file());
+        return new WalFiles(content, wal.path(), walContent, directWal, walIndexFile.file());
     }
 
     boolean isUnchanged() {
@@ -101,7 +106,8 @@ final class DatabaseFiles implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        try (lastSession) {
+        try (lastSession;
+                DirectFile _ = directWal) {
             walContent.close();
         } catch (IOException e) {
             throw new SQLException("cannot close " + wal.path() + ": " + e, e);

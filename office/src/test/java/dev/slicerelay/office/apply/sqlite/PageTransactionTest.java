@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +99,35 @@ class PageTransactionTest {
             assertThat(Files.size(Path.of(file + "-shm"))).matches(size -> size == 32_768 || size % 65_536 == 0);
         }
         assertThat(application.queryLong("PRAGMA page_size")).isEqualTo(pageSize);
+    }
+
+    /** An interrupt ends direct I/O, as a file system without it would. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsItsOwnWritesInAnyOrder(boolean interrupts) throws Exception {
+        Random random = new Random(1);
+        byte[][] expected = new byte[5000][2048];
+        byte[] page = new byte[2048];
+        try (SqlitePageTransaction pages = beginPages()) {
+            for (int index = 0; index < expected.length; index++) {
+                random.nextBytes(expected[index]);
+                pages.writePage(index + 2, expected[index]);
+            }
+            if (interrupts) {
+                Thread.currentThread().interrupt();
+            }
+            int index = 0;
+            for (int step = 0; step < 20_000; step++) {
+                index = (index + random.nextInt(random.nextInt(50) == 0 ? expected.length : 4)) % expected.length;
+                pages.readPage(index + 2, page);
+                assertThat(Arrays.mismatch(page, expected[index])).isEqualTo(-1);
+                if (random.nextInt(5) == 0) {
+                    random.nextBytes(expected[index]);
+                    pages.writePage(index + 2, expected[index]);
+                }
+            }
+            assertThat(Thread.interrupted()).isEqualTo(interrupts);
+        }
     }
 
     @Test
@@ -265,8 +295,8 @@ class PageTransactionTest {
                 remainingWriteCount = failureCount;
                 long walLength = wal.length();
                 writer.getSession().executeSql("BEGIN IMMEDIATE");
-                WalTransaction pages =
-                        new WalTransaction(new WalFiles(files.database(), files.walPath(), wal, walIndex), () -> true);
+                WalTransaction pages = new WalTransaction(
+                        new WalFiles(files.database(), files.walPath(), wal, files.directWal(), walIndex), () -> true);
                 try {
                     pages.commitPages(PageEdits.writeChanges(
                             pages, directory, INCREMENT, "UPDATE item SET content = zeroblob(300) WHERE id < 2500"));
