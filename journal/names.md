@@ -23,7 +23,9 @@ Details that the first design lacked:
 - Former names must count, because a swap may span transactions, also after a permanent rename.
 - The second transaction of a swap touches no captured relation, so the catalog checksum also watches the vacant names.
 - Not every column should follow its name. After `amount` is renamed to `net_amount`, a new `amount` would take over the
-  office's indexes and views. Only columns that the rules, a followed key or the table's key use follow names.
+  office's indexes and views. Only columns that the rules, a followed key or an integer key use follow names.
+  At first every key column did. A move from an integer to a uuid key under the same name then looked like a retype, so offices
+  reloaded the table and its rows lost their local values.
 - An exclusion belongs to the stored attribute as well as to the name, so it is recorded by object id and attribute number.
 - The office recognized the source as its own database by a table's object id. It now compares the catalog id.
 

@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Bindings.Attribute;
 import dev.slicerelay.rules.SourceTable.Reference;
 import dev.slicerelay.rules.TableIdentity.ColumnIdentity;
@@ -140,7 +141,9 @@ final class Identities {
         boolean isSameRelation = !isRestored && identity.relationId() == table.id();
         Set<Integer> usedIds = previous.listUsedColumns(identity.id());
         List<Integer> keyIds = getPreviousKey(identity.id());
-        // A key column passes its identity only to a column of a key, so that offices always have the key's values.
+        // A key column passes its identity only to what may be its wider copy. Any other new key keeps its own
+        // identity,
+        // so that offices move the key to values that they have, and rows keep their local values and children.
         Map<Integer, ColumnIdentity> matches = matchObjects(
                 identity.columns(),
                 column -> column.names().stream()
@@ -149,6 +152,8 @@ final class Identities {
                         .filter(number -> !isSameRelation
                                 || usedIds.contains(column.id())
                                 || (keyIds.contains(column.id())
+                                        && column.integer()
+                                        && isInteger(table.getColumn(number))
                                         && table.getCandidateKeys().stream().anyMatch(key -> key.contains(number)))),
                 column -> Stream.of(column.attributeNumber())
                         .filter(number ->
@@ -159,14 +164,21 @@ final class Identities {
             ColumnIdentity match = matches.get(column.id());
             if (match == null) {
                 lastColumnId = Math.max(lastColumnId + 1, column.id());
-                match = new ColumnIdentity(lastColumnId, column.id(), List.of());
+                match = new ColumnIdentity(lastColumnId, column.id(), isInteger(column), List.of());
             }
             boolean followsNames = usedIds.contains(match.id()) || keyIds.contains(match.id());
             columns.add(new ColumnIdentity(
-                    match.id(), column.id(), appendName(followsNames ? match.names() : List.of(), column.name())));
+                    match.id(),
+                    column.id(),
+                    isInteger(column),
+                    appendName(followsNames ? match.names() : List.of(), column.name())));
         }
         List<QualifiedName> names = appendName(identity.names(), new QualifiedName(table.namespace(), table.name()));
         return new TableIdentity(identity.id(), table.id(), names, columns, lastColumnId);
+    }
+
+    private static boolean isInteger(SourceColumn column) {
+        return column.replicated().kind() == ValueKind.INTEGER;
     }
 
     /** Gives each identity its first unmatched candidate. All matches by name precede those by object. */

@@ -136,6 +136,15 @@ final class NameFollowingTest {
     }
 
     @Test
+    void keyOfAnotherTypeKeepsItsIdentityUnderTheNameOfTheFormerKey() throws SQLException {
+        applyMigration("ALTER TABLE price ADD new_id uuid");
+        int columnId = getTable("price").columns().getLast().id();
+        applyMigration("ALTER TABLE price DROP id, ADD PRIMARY KEY (new_id); ALTER TABLE price RENAME new_id TO id");
+        Table price = getTable("price");
+        assertThat(price.getColumns(price.keyColumns())).map(Column::id).containsExactly(columnId);
+    }
+
+    @Test
     void keyColumnPassesItsIdentityOnceItsCopyIsTheKey() throws SQLException {
         applyMigration(
                 "ALTER TABLE price ADD wide_id bigint | ALTER TABLE price RENAME id TO old_id; ALTER TABLE price RENAME wide_id TO id");
