@@ -90,6 +90,9 @@ final class InspectionManager {
 
     void onCommit() {
         mayAwaitRepair = inspector != null;
+        if (!mayAwaitRepair && !auditInterrupted) {
+            database.confirmRepair();
+        }
         inspectedForMigration = false;
         lastInspectionId = 0;
     }

@@ -30,6 +30,11 @@ final class Auditor {
     /** How much more often an office is audited when it reports writes by another program. */
     private static final int REQUESTED_FREQUENCY_FACTOR = 30;
 
+    /** Each requested audit that finds no difference, as after a write to a local column, doubles the interval up to this often. */
+    private static final int MAX_BACKOFF_COUNT = 4;
+    /** Leaves time to find and repair an edit within five minutes. */
+    private static final Duration MAX_REQUESTED_INTERVAL = Duration.ofMinutes(3);
+
     private final DeliveryRuntime runtime;
     private final Duration minInterval;
     private final AuditBudget budget;
@@ -46,6 +51,7 @@ final class Auditor {
     private CompletableFuture<?> runningTask = CompletableFuture.completedFuture(null);
     private long lastQueryNanos;
     private long repairedRowCount;
+    private int backoffCount;
 
     private record Request(boolean repair, CompletableFuture<AuditResult> result) {}
 
@@ -118,6 +124,7 @@ final class Auditor {
                             report),
                     report,
                     new Inspection(link, runtime.createId()));
+            backoffCount = latestReport.get().auditRequested() ? Math.min(MAX_BACKOFF_COUNT, backoffCount + 1) : 0;
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
             continueAudit(audit);
@@ -169,10 +176,18 @@ final class Auditor {
 
     private boolean reserveBackgroundAudit() {
         OfficeReport report = latestReport.get();
-        long interval = Math.max(minInterval.toNanos(), report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW);
-        long elapsed = runtime.getNanos() - lastAuditNanos.get();
-        return elapsed >= (report.auditRequested() ? interval / REQUESTED_FREQUENCY_FACTOR : interval)
+        return runtime.getNanos() - lastAuditNanos.get() >= computeIntervalNanos(minInterval, report, backoffCount)
                 && budget.tryReserve(report.auditRequested(), report.rowCount());
+    }
+
+    private static long computeIntervalNanos(Duration minInterval, OfficeReport report, int backoffCount) {
+        long routineNanos = report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW;
+        if (!report.auditRequested()) {
+            return Math.max(minInterval.toNanos(), routineNanos);
+        }
+        return Math.min(
+                MAX_REQUESTED_INTERVAL.toNanos(),
+                Math.max(minInterval.toNanos(), routineNanos << backoffCount) / REQUESTED_FREQUENCY_FACTOR);
     }
 
     private void continueAudit(Audit current) {
@@ -198,6 +213,7 @@ final class Auditor {
                             .toList());
             // The repair's inspection ends this one. An office that disconnects before then requests a new audit.
             unrepairedResult = result;
+            backoffCount = 0;
             if (activeRequests.stream().noneMatch(Request::repair)) {
                 completeRequests(result);
             }

@@ -49,6 +49,9 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Opens a read snapshot, before returning, of the office's inventory projected on {@code schema}. */
     Inspection openInspection(Schema schema);
 
+    /** Records that the last delivery has repaired whatever the preceding inspections found. */
+    default void confirmRepair() {}
+
     /** Erases the values of removed rows from a SQLite database's files, and closes its inspections. It rewrites the file. */
     default void eraseRemovedValues() {}
 

@@ -9,11 +9,11 @@ import java.nio.IntBuffer;
 
 /** Appends checksummed frames to a WAL, and reads the page of any frame. Frame numbers start at 1. */
 final class FrameWriter implements Closeable {
-    private static final int WAL_HEADER_BYTES = 32;
-    private static final int FRAME_HEADER_BYTES = 24;
+    static final int WAL_HEADER_BYTES = 32;
+    static final int FRAME_HEADER_BYTES = 24;
     private static final int PAGE_COUNT_OFFSET = 4;
-    private static final int SALT_OFFSET = 8;
-    private static final int CHECKSUM_OFFSET = 16;
+    static final int SALT_OFFSET = 8;
+    static final int CHECKSUM_OFFSET = 16;
 
     private final WalFiles files;
     private final FileAppender appender;

@@ -20,8 +20,8 @@ import java.util.concurrent.CompletionException;
  * heap and written whole, so they do not become resident, and a full disk gives an exception and not SIGBUS.
  */
 final class WalIndexWriter {
-    private static final int REGION_BYTES = 32 * 1024;
-    private static final int REGION_SLOT_COUNT = 4096;
+    static final int REGION_BYTES = 32 * 1024;
+    static final int REGION_SLOT_COUNT = 4096;
 
     /** The header occupies this many page number slots of the first region. */
     private static final int HEADER_SLOT_COUNT = 34;
@@ -74,11 +74,11 @@ final class WalIndexWriter {
         }
     }
 
-    private static int getRegionIndex(int frame) {
+    static int getRegionIndex(int frame) {
         return (frame - 1 + HEADER_SLOT_COUNT) / REGION_SLOT_COUNT;
     }
 
-    private static int getSlot(int frame) {
+    static int getSlot(int frame) {
         return (frame - 1 + HEADER_SLOT_COUNT) % REGION_SLOT_COUNT;
     }
 

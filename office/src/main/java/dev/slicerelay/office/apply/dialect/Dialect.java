@@ -50,8 +50,7 @@ public interface Dialect extends AutoCloseable {
     /** Returns a number that changes at least whenever a table or foreign key is added or dropped. */
     long readCatalogVersion() throws SQLException;
 
-    /** Returns whether another connection may have written replicated rows since the last call. */
-    boolean pollExternalWrites() throws SQLException;
+    WriteMonitor getWriteMonitor();
 
     /** Returns whether other connections can commit during a write transaction. */
     boolean hasConcurrentWriters();

@@ -86,7 +86,7 @@ public abstract class SchemaStatements {
 
     public abstract void dropForeignKey(TableName table, String name) throws SQLException;
 
-    /** Makes {@link Dialect#pollExternalWrites} cover {@code table}. Idempotent. */
+    /** Makes the {@link WriteMonitor} cover {@code table}. Idempotent. */
     public abstract void watchWrites(TableName table) throws SQLException;
 
     /** Makes DDL possible on tables that the transaction has written to. */

@@ -59,15 +59,14 @@ final class DatabaseWriter implements AutoCloseable {
         local = LocalState.readState(dialect, stateTables);
         try {
             dialect.commitTransaction();
+            if (dialect.getWriteMonitor().pollWrites(local.schema()) && storedSchema != null) {
+                drift.recordExternalWrite();
+            }
         } catch (SQLException e) {
             local.pending().close();
             throw e;
         }
         drift.setRowCount(state.rowCount());
-        if (storedSchema != null) {
-            // Nothing was watching the database before this connection.
-            drift.recordExternalWrite();
-        }
     }
 
     /** Returns false if the connection is lost, or the cached state may differ from the database's. */
@@ -111,8 +110,10 @@ final class DatabaseWriter implements AutoCloseable {
 
     void pollExternalWrites() throws SQLException {
         runOrInvalidate(() -> {
-            if (dialect.pollExternalWrites()) {
+            if (dialect.getWriteMonitor().pollWrites(local.schema())) {
                 drift.recordExternalWrite();
+            } else if (drift.isVerified()) {
+                dialect.getWriteMonitor().saveVerifiedState();
             }
         });
     }
@@ -261,6 +262,7 @@ final class DatabaseWriter implements AutoCloseable {
         state = next;
         storedSchema = work.schema();
         local = result.state();
+        dialect.getWriteMonitor().recordCommit();
         drift.addRowCount(result.rowCountDelta());
         runOrInvalidate(local.pending()::commitTransaction);
         result.afterCommit().run();

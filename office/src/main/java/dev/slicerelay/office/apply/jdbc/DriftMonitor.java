@@ -8,6 +8,7 @@ final class DriftMonitor {
     private long writeCount;
     private long inspectingWriteCount;
     private long inspectedWriteCount;
+    private long repairedWriteCount;
     private long orphanFreeWriteCount;
     private long recountCount;
     private long totalRowCountDelta;
@@ -30,6 +31,15 @@ final class DriftMonitor {
 
     synchronized boolean mayHaveOrphans() {
         return orphanFreeWriteCount < writeCount;
+    }
+
+    /** Records that the differences which complete inspections have revealed are repaired. */
+    synchronized void recordRepair() {
+        repairedWriteCount = inspectedWriteCount;
+    }
+
+    synchronized boolean isVerified() {
+        return repairedWriteCount == writeCount && !mayHaveOrphans();
     }
 
     synchronized long getRowCount() {

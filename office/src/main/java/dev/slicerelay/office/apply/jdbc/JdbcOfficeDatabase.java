@@ -151,6 +151,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
+    public void confirmRepair() {
+        drift.recordRepair();
+    }
+
+    @Override
     public void eraseRemovedValues() {
         inspections.forEach(SnapshotInspection::close);
         callWriter(current -> {

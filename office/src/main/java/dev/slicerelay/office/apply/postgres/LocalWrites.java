@@ -1,15 +1,18 @@
 package dev.slicerelay.office.apply.postgres;
 
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
 
 /** The table in which a statement trigger records that another session has written a replicated table. */
-final class LocalWrites {
+final class LocalWrites implements WriteMonitor {
     /** Frequent deliveries share one round trip for each such interval. */
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final SqlSession session;
+    private boolean hasPolled;
     private boolean committedSincePoll;
     private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
@@ -25,12 +28,14 @@ final class LocalWrites {
         }
     }
 
-    void recordCommit() {
+    @Override
+    public void recordCommit() {
         committedSincePoll = true;
     }
 
-    /** Returns whether a local write has committed since the last call. No transaction may be open. */
-    boolean pollWrites() throws SQLException {
+    /** No transaction may be open. An earlier writer may have consumed the record of a write, so the first call returns true. */
+    @Override
+    public boolean pollWrites(Schema schema) throws SQLException {
         boolean isDue = !committedSincePoll || System.nanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS;
         committedSincePoll = false;
         if (!isDue) {
@@ -40,6 +45,8 @@ final class LocalWrites {
         installTable();
         int rowCount = session.executeUpdate("DELETE FROM _slicerelay_local_write");
         session.getConnection().commit();
-        return rowCount > 0;
+        boolean isFirstPoll = !hasPolled;
+        hasPolled = true;
+        return rowCount > 0 || isFirstPoll;
     }
 }

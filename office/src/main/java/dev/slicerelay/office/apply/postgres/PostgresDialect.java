@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -104,8 +105,8 @@ final class PostgresDialect implements Dialect {
     }
 
     @Override
-    public boolean pollExternalWrites() throws SQLException {
-        return localWrites.pollWrites();
+    public WriteMonitor getWriteMonitor() {
+        return localWrites;
     }
 
     @Override
@@ -198,7 +199,6 @@ final class PostgresDialect implements Dialect {
     public void commitTransaction() throws SQLException {
         rowStatements.endTransaction();
         session.getConnection().commit();
-        localWrites.recordCommit();
     }
 
     @Override

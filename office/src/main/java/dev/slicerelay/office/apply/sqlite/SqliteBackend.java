@@ -100,6 +100,7 @@ public final class SqliteBackend implements Backend {
         }
         writtenFile = null;
         SqlSession session = openSession(
+                "",
                 "PRAGMA page_size = " + PAGE_BYTES,
                 "PRAGMA journal_mode = WAL",
                 "PRAGMA synchronous = FULL",
@@ -112,10 +113,10 @@ public final class SqliteBackend implements Backend {
         return new SqliteDialect(session, surrogates, file);
     }
 
-    private SqlSession openSession(String... setupStatements) throws SQLException {
+    private SqlSession openSession(String parameters, String... setupStatements) throws SQLException {
         deleteObsoleteWalIndex();
         try {
-            return SqliteSessions.openSession(file.toUri().toString(), setupStatements);
+            return SqliteSessions.openSession(file.toUri() + parameters, setupStatements);
         } catch (SQLException e) {
             if (e.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code) {
                 throw new ConfigurationException("office database " + file + " is not a SQLite file", e);
@@ -137,13 +138,16 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public Dialect openReader() throws SQLException {
-        SqlSession session = openSession("PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
+        // Closing the last read-write connection would delete the WAL, which SqliteWriteMonitor has yet to read.
+        String parameters = file.toFile().length() > 0 && Files.exists(Path.of(file + "-wal")) ? "?mode=ro" : "";
+        SqlSession session =
+                openSession(parameters, "PRAGMA query_only = ON", "PRAGMA cache_size = -" + READER_CACHE_KIB, "BEGIN");
         return new SqliteDialect(session, surrogates, null);
     }
 
     @Override
     public void eraseRemovedValues() throws SQLException {
-        try (SqlSession session = openSession("PRAGMA fullfsync = ON")) {
+        try (SqlSession session = openSession("", "PRAGMA fullfsync = ON")) {
             RemovedValueEraser.eraseValues(session);
         }
     }

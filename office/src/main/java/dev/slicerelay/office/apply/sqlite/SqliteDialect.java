@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -44,6 +45,7 @@ final class SqliteDialect implements Dialect {
 
     private final SqlSession session;
     private final SqliteRowStatements rowStatements;
+    private final SqliteWriteMonitor monitor;
     private final OrphanScanner orphans;
     private final RollbackTriggers rollbackTriggers;
     private final MachineQueue queue = MachineQueue.forCurrentUser();
@@ -54,7 +56,6 @@ final class SqliteDialect implements Dialect {
     private boolean journalInMemory;
     private boolean hasStagingFile;
     private OptionalLong maxOrphanCount = OptionalLong.empty();
-    private long dataVersion;
     private boolean enforcingForeignKeys = true;
 
     SqliteDialect(SqlSession session, Surrogates surrogates, @Nullable Path writtenFile) throws SQLException {
@@ -65,7 +66,7 @@ final class SqliteDialect implements Dialect {
         Charset encoding = session.queryList("PRAGMA encoding", result -> Charset.forName(result.getString(1)))
                 .getFirst();
         rowStatements = new SqliteRowStatements(this, new SqliteValueCodec(surrogates, encoding));
-        dataVersion = session.queryLong("PRAGMA data_version");
+        monitor = new SqliteWriteMonitor(this);
         log = writtenFile == null ? null : WriteAheadLog.openLog(writtenFile, session, queue::isContended);
     }
 
@@ -124,11 +125,8 @@ final class SqliteDialect implements Dialect {
     }
 
     @Override
-    public boolean pollExternalWrites() throws SQLException {
-        getLog().files().requireUnchanged();
-        long previous = dataVersion;
-        dataVersion = getLog().readDataVersion();
-        return dataVersion != previous;
+    public WriteMonitor getWriteMonitor() {
+        return monitor;
     }
 
     private NativeStatement prepareNative(String sql) throws SQLException {
@@ -186,7 +184,7 @@ final class SqliteDialect implements Dialect {
         // Reopening the WAL changes data_version, which would request an audit.
         long version = session.queryLong("PRAGMA data_version");
         if (!hasLocalTables()) {
-            dataVersion = version;
+            monitor.ignoreVersionChange(version);
         }
     }
 
@@ -344,7 +342,9 @@ final class SqliteDialect implements Dialect {
         if (log == null) {
             session.close();
         } else {
-            log.closeWriter();
+            try (monitor) {
+                log.closeWriter(monitor::renewVerifiedState);
+            }
         }
     }
 }

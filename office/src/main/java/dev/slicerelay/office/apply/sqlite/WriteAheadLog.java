@@ -99,8 +99,8 @@ final class WriteAheadLog {
         writeLock.endTransaction();
     }
 
-    /** Closes the write connection, unless a failure has closed it, and then the files. */
-    void closeWriter() throws SQLException {
+    /** Closes the write connection, unless a failure has closed it, and then the files. {@code observer} runs before and after the WAL is emptied. */
+    void closeWriter(Runnable observer) throws SQLException {
         try (files;
                 writer) {
             if (writer.getConnection().isClosed()) {
@@ -108,7 +108,10 @@ final class WriteAheadLog {
                 checkpointer.awaitPass();
             } else {
                 rollbackTransaction();
+                checkpointer.awaitPass();
+                observer.run();
                 checkpointer.emptyLog();
+                observer.run();
             }
         }
     }

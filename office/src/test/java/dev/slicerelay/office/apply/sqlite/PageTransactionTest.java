@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalFiles;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class PageTransactionTest {
+    private static final Schema EMPTY_SCHEMA = new Schema(0, List.of(), List.of());
     private static final String INCREMENT = "UPDATE counter SET value = value + 1";
     private static final String READ_COUNTER = "SELECT value FROM counter";
 
@@ -158,20 +160,24 @@ class PageTransactionTest {
     @Test
     void neitherLooksLikeALocalWriteNorHidesOne() throws Exception {
         commitByPages(INCREMENT);
-        assertThat(writer.pollExternalWrites()).as("a write before the lock").isTrue();
+        assertThat(writer.getWriteMonitor().pollWrites(EMPTY_SCHEMA))
+                .as("a write before the lock")
+                .isTrue();
         commitByPages(INCREMENT);
         commitByPages(INCREMENT);
-        assertThat(writer.pollExternalWrites()).isFalse();
+        assertThat(writer.getWriteMonitor().pollWrites(EMPTY_SCHEMA)).isFalse();
         commitByPages(INCREMENT);
         application.executeSql(INCREMENT);
-        assertThat(writer.pollExternalWrites()).as("a write afterwards").isTrue();
+        assertThat(writer.getWriteMonitor().pollWrites(EMPTY_SCHEMA))
+                .as("a write afterwards")
+                .isTrue();
 
         long dataVersion = writer.getLog().readDataVersion();
         WalIndexHeader published = publishIncrement();
         writer.getSession().executeSql("COMMIT");
         application.executeSql(INCREMENT);
         writer.getLog().endPageCommit(dataVersion, published);
-        assertThat(writer.pollExternalWrites())
+        assertThat(writer.getWriteMonitor().pollWrites(EMPTY_SCHEMA))
                 .as("a write right after the unlock")
                 .isTrue();
     }
