@@ -3,13 +3,14 @@ package dev.slicerelay.protocol;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import dev.slicerelay.model.ByteReader;
-import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,6 @@ public final class ChunkCodec {
     static final int HAS_NULLS = 1;
     static final int DELTA_ENCODED = 2;
 
-    private static final int MIN_COMPRESSED_BYTES = 1024;
-    private static final int COMPRESSION_LEVEL = 1;
-
     private ChunkCodec() {}
 
     /** Returns the columns of a chunk's rows: the key columns for a delete, otherwise all. */
@@ -45,9 +43,29 @@ public final class ChunkCodec {
     public static Message.Chunk encodeChunk(
             Schema schema, int table, Operation operation, @Nullable BitSet changedColumns, List<byte[]> images) {
         List<Column> columns = getChunkColumns(schema.getTable(table), operation);
-        ByteWriter output = new ColumnEncoder(images, columns.size()).encodeColumns(columns);
-        byte[] payload = output.size() < MIN_COMPRESSED_BYTES ? output.toByteArray() : compressPayload(output);
-        return new Message.Chunk(table, operation, changedColumns, images.size(), payload);
+        int[] rows = new int[images.size()];
+        Arrays.setAll(rows, row -> row);
+        List<RowColumns.Selection> selections =
+                List.of(new RowColumns.Selection(new RowColumns(columns, images), rows));
+        byte[] payload = ColumnEncoder.encodePayload(columns, IntUnaryOperator.identity(), selections, rows.length);
+        return new Message.Chunk(table, operation, changedColumns, rows.length, payload);
+    }
+
+    /** Encodes the rows of {@code selections}, which have all columns of {@code table} for a delete too. */
+    public static Message.Chunk encodeSelections(
+            Table table,
+            int tableIndex,
+            Operation operation,
+            @Nullable BitSet changedColumns,
+            List<RowColumns.Selection> selections) {
+        int rowCount = selections.stream()
+                .mapToInt(selection -> selection.rows().length)
+                .sum();
+        IntUnaryOperator columnIndexes =
+                operation == Operation.DELETE ? table.keyColumns()::get : IntUnaryOperator.identity();
+        byte[] payload =
+                ColumnEncoder.encodePayload(getChunkColumns(table, operation), columnIndexes, selections, rowCount);
+        return new Message.Chunk(tableIndex, operation, changedColumns, rowCount, payload);
     }
 
     /** Decodes {@code chunk}, or throws {@link MalformedDataException}. */
@@ -74,16 +92,5 @@ public final class ChunkCodec {
             throw new MalformedDataException("chunk cannot be decompressed: " + e.getMessage(), e);
         }
         return new RowBlock(columns, chunk.rowCount(), decoded, 0);
-    }
-
-    private static byte[] compressPayload(ByteWriter uncompressed) {
-        int decodedSize = uncompressed.size() - 1;
-        byte[] buffer = new byte[(int) Zstd.compressBound(decodedSize)];
-        int length = (int) Zstd.compressByteArray(
-                buffer, 0, buffer.length, uncompressed.getArray(), 1, decodedSize, COMPRESSION_LEVEL);
-        ByteWriter output = new ByteWriter(length + 16);
-        output.writeVarint(decodedSize);
-        output.writeRaw(buffer, 0, length);
-        return output.toByteArray();
     }
 }

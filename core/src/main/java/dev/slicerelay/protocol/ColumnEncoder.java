@@ -1,93 +1,174 @@
 package dev.slicerelay.protocol;
 
-import dev.slicerelay.model.ByteReader;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.protocol.RowColumns.Selection;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Transposes row images into the uncompressed payload of {@link ChunkCodec}, with one read cursor for each image. */
+/**
+ * Gathers selected rows into the payload of {@link ChunkCodec}. Instances are pooled, because their buffers and compression
+ * context are several times as large as a payload.
+ */
 final class ColumnEncoder {
-    private final byte[][] images;
-    private final ByteReader[] cursors;
-    private final int[] presentRows;
-    private final long[] values;
-    private final ByteWriter output;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+    private static final Deque<ColumnEncoder> IDLE_ENCODERS = new ConcurrentLinkedDeque<>();
 
-    ColumnEncoder(List<byte[]> imageList, int columnCount) {
-        images = imageList.toArray(new byte[0][]);
-        cursors = new ByteReader[images.length];
-        presentRows = new int[images.length];
-        values = new long[images.length];
-        int byteCount = 0;
-        for (int row = 0; row < images.length; row++) {
-            cursors[row] = new ByteReader(images[row]);
-            cursors[row].skip((columnCount + 7) >>> 3);
-            byteCount += images[row].length;
+    private ByteWriter output = new ByteWriter();
+    private byte[] compressed = new byte[0];
+    private @Nullable ZstdCompressCtx compressor;
+
+    /** The non-NULL values of the current column, and the varints that stand for them. */
+    private long[] values = new long[0];
+
+    private long[] varints = new long[0];
+    private byte[] nulls = new byte[0];
+    private int rowCount;
+    private int valueCount;
+
+    private ColumnEncoder() {}
+
+    /** Encodes {@code rowCount} rows. {@code columnIndexes} gives the index of each of {@code columns} in the selections. */
+    static byte[] encodePayload(
+            List<Column> columns, IntUnaryOperator columnIndexes, List<Selection> selections, int rowCount) {
+        ColumnEncoder idle = IDLE_ENCODERS.poll();
+        ColumnEncoder encoder = idle == null ? new ColumnEncoder() : idle;
+        try {
+            encoder.startPayload(rowCount);
+            for (int column = 0; column < columns.size(); column++) {
+                encoder.writeColumn(
+                        columnIndexes.applyAsInt(column),
+                        columns.get(column).kind().isLong(),
+                        selections);
+            }
+            return encoder.finishPayload();
+        } finally {
+            encoder.releaseLargeBuffers();
+            IDLE_ENCODERS.push(encoder);
         }
-        output = new ByteWriter(byteCount + 2 * columnCount + 16);
     }
 
-    ByteWriter encodeColumns(List<Column> columns) {
+    private void startPayload(int newRowCount) {
+        rowCount = newRowCount;
+        if (values.length < rowCount) {
+            values = new long[rowCount];
+            varints = new long[rowCount];
+            nulls = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
+        }
+        output.clear();
         output.writeVarint(0);
-        for (int column = 0; column < columns.size(); column++) {
-            int count = 0;
-            for (int row = 0; row < images.length; row++) {
-                if ((images[row][column >>> 3] & (1 << (column & 7))) == 0) {
-                    presentRows[count++] = row;
-                }
-            }
-            if (columns.get(column).kind().isLong()) {
-                writeLongs(count);
-            } else {
-                writeByteStrings(count);
-            }
-        }
-        return output;
     }
 
-    private void writeLongs(int count) {
-        long savedBits = 0;
-        long previous = 0;
-        for (int index = 0; index < count; index++) {
-            long value = cursors[presentRows[index]].readSigned();
-            savedBits +=
-                    Long.numberOfLeadingZeros(Math.abs(value - previous)) - Long.numberOfLeadingZeros(Math.abs(value));
-            values[index] = value;
-            previous = value;
+    private void writeColumn(int column, boolean isLong, List<Selection> selections) {
+        int nullByteCount = Math.ceilDiv(rowCount, Byte.SIZE);
+        Arrays.fill(nulls, 0, nullByteCount, (byte) 0);
+        valueCount = 0;
+        int[] valueBounds = new int[selections.size() + 1];
+        int firstRow = 0;
+        for (int index = 0; index < selections.size(); index++) {
+            gatherValues(selections.get(index), column, firstRow);
+            firstRow += selections.get(index).rows().length;
+            valueBounds[index + 1] = valueCount;
         }
-        // Differences of unordered values have more entropy than the values, so a small saving is not enough.
-        boolean delta = savedBits > 4L * count;
-        writeHeader(count, delta ? ChunkCodec.DELTA_ENCODED : 0);
-        for (int index = 0; index < count; index++) {
-            output.writeSigned(delta && index > 0 ? values[index] - values[index - 1] : values[index]);
+        boolean isDeltaEncoded = isLong && areDifferencesShorter();
+        output.writeByte(
+                (isDeltaEncoded ? ChunkCodec.DELTA_ENCODED : 0) | (valueCount < rowCount ? ChunkCodec.HAS_NULLS : 0));
+        if (valueCount < rowCount) {
+            output.writeRaw(nulls, 0, nullByteCount);
         }
-    }
-
-    private void writeByteStrings(int count) {
-        writeHeader(count, 0);
-        for (int index = 0; index < count; index++) {
-            values[index] = cursors[presentRows[index]].readLength();
-            output.writeVarint(values[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            int row = presentRows[index];
-            int length = (int) values[index];
-            output.writeRaw(images[row], cursors[row].skip(length), length);
-        }
-    }
-
-    private void writeHeader(int presentCount, int flags) {
-        if (presentCount == images.length) {
-            output.writeByte(flags);
+        if (isLong) {
+            writeLongs(isDeltaEncoded);
             return;
         }
-        output.writeByte(flags | ChunkCodec.HAS_NULLS);
-        byte[] nulls = new byte[(images.length + 7) >>> 3];
-        Arrays.fill(nulls, (byte) -1);
-        for (int index = 0; index < presentCount; index++) {
-            nulls[presentRows[index] >>> 3] ^= (byte) (1 << (presentRows[index] & 7));
+        writeLengths();
+        for (int index = 0; index < selections.size(); index++) {
+            writeByteStrings(
+                    selections.get(index).columns().getByteStrings(), valueBounds[index], valueBounds[index + 1]);
         }
-        output.writeRaw(nulls, 0, nulls.length);
+    }
+
+    private void gatherValues(Selection selection, int column, int firstRow) {
+        RowColumns source = selection.columns();
+        long[] sourceValues = source.getValues();
+        int start = source.getColumnStart(column);
+        boolean hasNulls = source.hasNulls(column);
+        int[] rows = selection.rows();
+        int count = valueCount;
+        for (int index = 0; index < rows.length; index++) {
+            if (hasNulls && source.isNull(start + rows[index])) {
+                nulls[(firstRow + index) >>> 3] |= (byte) (1 << ((firstRow + index) & 7));
+            } else {
+                values[count++] = sourceValues[start + rows[index]];
+            }
+        }
+        valueCount = count;
+    }
+
+    private boolean areDifferencesShorter() {
+        long savedBits = 0;
+        for (int index = 1; index < valueCount; index++) {
+            savedBits += Long.numberOfLeadingZeros(Math.abs(values[index] - values[index - 1]))
+                    - Long.numberOfLeadingZeros(Math.abs(values[index]));
+        }
+        // Differences of unordered values have more entropy than the values, so a small saving is not enough.
+        return savedBits > 4L * valueCount;
+    }
+
+    private void writeLongs(boolean isDeltaEncoded) {
+        long previousMask = isDeltaEncoded ? -1 : 0;
+        long previous = 0;
+        for (int index = 0; index < valueCount; index++) {
+            varints[index] = ByteWriter.toZigzag(values[index] - previous);
+            previous = values[index] & previousMask;
+        }
+        output.writeVarints(varints, valueCount);
+    }
+
+    private void writeLengths() {
+        for (int index = 0; index < valueCount; index++) {
+            varints[index] = values[index] & Integer.MAX_VALUE;
+        }
+        output.writeVarints(varints, valueCount);
+    }
+
+    private void writeByteStrings(byte[] source, int fromValue, int toValue) {
+        for (int index = fromValue; index < toValue; index++) {
+            output.writeRaw(source, (int) (values[index] >>> 32), (int) values[index]);
+        }
+    }
+
+    private byte[] finishPayload() {
+        if (output.size() < MIN_COMPRESSED_BYTES) {
+            return output.toByteArray();
+        }
+        if (compressor == null) {
+            compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+        }
+        int decodedSize = output.size() - 1;
+        ByteWriter header = new ByteWriter();
+        header.writeVarint(decodedSize);
+        int maxLength = (int) Zstd.compressBound(decodedSize);
+        if (compressed.length < header.size() + maxLength) {
+            compressed = new byte[header.size() + maxLength];
+        }
+        System.arraycopy(header.getArray(), 0, compressed, 0, header.size());
+        int length =
+                compressor.compressByteArray(compressed, header.size(), maxLength, output.getArray(), 1, decodedSize);
+        return Arrays.copyOf(compressed, header.size() + length);
+    }
+
+    private void releaseLargeBuffers() {
+        if (output.getArray().length > MAX_RETAINED_BYTES) {
+            output = new ByteWriter();
+            compressed = new byte[0];
+        }
     }
 }

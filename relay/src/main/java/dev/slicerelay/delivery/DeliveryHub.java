@@ -43,10 +43,8 @@ public final class DeliveryHub implements SessionAcceptor {
     /** Serves offices from {@code ledger} after the next {@link #confirmCurrent}. Called by the capture thread. */
     public void attachLedger(Ledger ledger, long storedRowCount) {
         auditBudget.setStoredRowCount(storedRowCount);
-        readiness.setGeneration(new Generation(
-                ledger,
-                SchemaCodec.hashSchema(ledger.getSchema()),
-                new ChunkEncoder(ledger, options, runtime.nanoClock())));
+        readiness.setGeneration(
+                new Generation(ledger, SchemaCodec.hashSchema(ledger.getSchema()), new ChunkEncoder(ledger, options)));
     }
 
     /**
@@ -71,7 +69,6 @@ public final class DeliveryHub implements SessionAcceptor {
         }
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation != null) {
-            confirmation.generation().encoder().evictExpiredChunks();
             Ledger ledger = confirmation.generation().ledger();
             officeListener.accept(ledger.getHead(), ledger.getOfficeIds());
         }

@@ -4,16 +4,12 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Hashing;
-import dev.slicerelay.model.Row;
-import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +24,7 @@ import java.util.stream.IntStream;
  *
  * <p>A plan collects rows in storage order, which is unrelated to key order for random keys, reused row ids and batches that
  * capture has partitioned by hash. Each row then costs the office a page read and a page write, which is several times the
- * cost of a row in key order. The order affects only speed, so long keys are truncated and collations are ignored.
+ * cost of a row in key order. The order affects only speed, so very large rows are not read, and go last.
  */
 final class KeySorter {
     private static final int MAX_SAMPLES_PER_GROUP = 32;
@@ -36,30 +32,22 @@ final class KeySorter {
     private static final double MIN_ADJACENT_FRACTION = 0.6;
     private static final int GROUPS_PER_RUN = 32;
     private static final int BLOCK_BYTES = 16 * 1024;
-    private static final int MAX_VALUE_BYTES = 48;
+    private static final int MAX_READ_ROW_BYTES = 1 << 20;
 
     private final RowImages images;
-    private final RowReader imageReader;
-    private final RowReader keyReader;
-    private final int[] keyColumns;
-    private final ByteBuffer sortKey;
+    private final SortKeyEncoder encoder;
 
     /** A row of a group. Its sort key is {@code prefix} followed by {@code suffix}, both unsigned. */
     record SortedRow(long prefix, byte[] suffix, RowGroup.Reference reference) implements Comparable<SortedRow> {
         @Override
         public int compareTo(SortedRow other) {
-            return prefix == other.prefix
-                    ? Arrays.compareUnsigned(suffix, other.suffix)
-                    : Long.compareUnsigned(prefix, other.prefix);
+            return SortKeyEncoder.compareKeys(prefix, suffix, other.prefix, other.suffix);
         }
     }
 
     KeySorter(Table table, RowImages images) {
         this.images = images;
-        imageReader = new RowReader(table.columns());
-        keyReader = RowReader.forKeys(table);
-        keyColumns = table.keyColumns().stream().mapToInt(Integer::intValue).toArray();
-        sortKey = ByteBuffer.allocate(keyColumns.length * (MAX_VALUE_BYTES + 1) + Long.BYTES);
+        encoder = new SortKeyEncoder(table);
     }
 
     /**
@@ -106,21 +94,14 @@ final class KeySorter {
 
     private SortedRow readSortKey(RowGroup.Reference reference) {
         byte[] key = reference.key();
-        Row row = key == null ? imageReader.wrap(images.readImage(reference.address())) : keyReader.wrap(key);
-        sortKey.clear().putLong(0, 0);
-        for (int position = 0; position < keyColumns.length; position++) {
-            int column = key == null ? keyColumns[position] : position;
-            if (row.isLong(column)) {
-                sortKey.putLong(row.getLong(column) ^ Long.MIN_VALUE);
-            } else {
-                sortKey.put(row.getArray(), row.getOffset(column), Math.min(MAX_VALUE_BYTES, row.getLength(column)))
-                        .put((byte) 0);
-            }
+        if (key != null) {
+            encoder.encodeKey(key);
+        } else if (images.getStoredBytes(reference.address()) <= MAX_READ_ROW_BYTES) {
+            encoder.encodeImage(images.readImage(reference.address()));
+        } else {
+            return new SortedRow(-1, ByteArrays.EMPTY_ARRAY, reference);
         }
-        byte[] suffix = sortKey.position() <= Long.BYTES
-                ? ByteArrays.EMPTY_ARRAY
-                : Arrays.copyOfRange(sortKey.array(), Long.BYTES, sortKey.position());
-        return new SortedRow(sortKey.getLong(0), suffix, reference);
+        return new SortedRow(encoder.getPrefix(), encoder.copySuffix(), reference);
     }
 
     /** Sorted rows, of which one block at a time is in memory. */

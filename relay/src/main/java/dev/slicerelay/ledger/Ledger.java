@@ -52,6 +52,7 @@ public final class Ledger {
     private final BatchWindow window;
     private final MembershipLog log;
     private final Schema schema;
+    private final SharedRowStore sharedRows;
 
     private final List<Slices.LayoutHorizons> layoutHorizons;
     private final long lastConversionHorizon;
@@ -82,6 +83,7 @@ public final class Ledger {
         this.directory = directory;
         this.options = options;
         schema = slices.getDefinition().getOfficeSchema();
+        sharedRows = new SharedRowStore(schema, slices.getImages(), options);
         window = new BatchWindow(
                 new Batch(position, ChangeSet.EMPTY, options.nanoClock().getAsLong()), options.windowRetention());
         log = new MembershipLog(directory, storeId, position, options);
@@ -95,6 +97,7 @@ public final class Ledger {
         readLock = predecessor.readLock;
         directory = predecessor.directory;
         options = predecessor.options;
+        sharedRows = new SharedRowStore(schema, slices.getImages(), options);
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
@@ -179,6 +182,7 @@ public final class Ledger {
                 > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
             rebuildDifference = RebuildDifference.NONE;
         }
+        sharedRows.evictUnusedRows();
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 
@@ -325,6 +329,10 @@ public final class Ledger {
         }
     }
 
+    SharedRowStore getSharedRows() {
+        return sharedRows;
+    }
+
     public PlanBuilder createPlanBuilder() {
         return new PlanBuilder(directory, options, getSchema(), getImages());
     }
@@ -362,7 +370,7 @@ public final class Ledger {
 
     public Plan planRecentChanges(RecentChanges changes) {
         try (PlanBuilder builder = createPlanBuilder()) {
-            changes.writeDifference(builder::changeRow);
+            changes.writeDifference(sharedRows, builder);
             return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());
         }
     }

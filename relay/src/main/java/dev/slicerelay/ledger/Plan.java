@@ -5,30 +5,40 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that take one office to its slice at one horizon, in delivery order. It holds about two bytes a row, on disk if
- * large, and pins only row images, so a slow office does not hold back the key graph.
+ * The rows that take one office to its slice at one horizon, in delivery order. It holds about a bit for a shared row and two
+ * bytes for another, on disk if large, and pins only row images, so a slow office does not hold back the key graph.
  */
 public final class Plan implements AutoCloseable {
     private final Position target;
     private final int slot;
     private final List<StoredGroup> groups;
     private final SpillBuffer storage;
-    private final Runnable releaseImages;
+    private final List<Runnable> releaseActions;
 
-    record StoredGroup(int table, Operation operation, boolean byKey, int rowCount, SpillBuffer.Handle data) {
+    record StoredGroup(
+            int table,
+            Operation operation,
+            boolean byKey,
+            int rowCount,
+            SpillBuffer.Handle data,
+            @Nullable SharedRows sharedRows) {
         RowGroup readGroup(SpillBuffer storage) {
-            return new RowGroup(table, operation, byKey, rowCount, ByteBuffer.wrap(storage.readBytes(data)));
+            byte[] bytes = storage.readBytes(data);
+            return sharedRows == null
+                    ? new ListedGroup(table, operation, byKey, rowCount, ByteBuffer.wrap(bytes))
+                    : SelectedGroup.fromByteArray(sharedRows, operation, bytes);
         }
     }
 
-    Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, Runnable releaseImages) {
+    Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, List<Runnable> releaseActions) {
         this.target = target;
         this.slot = slot;
         this.groups = groups;
         this.storage = storage;
-        this.releaseImages = releaseImages;
+        this.releaseActions = releaseActions;
     }
 
     public Position getTarget() {
@@ -58,7 +68,7 @@ public final class Plan implements AutoCloseable {
 
     @Override
     public void close() {
-        releaseImages.run();
+        releaseActions.forEach(Runnable::run);
         storage.close();
     }
 }

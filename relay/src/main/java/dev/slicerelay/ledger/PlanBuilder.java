@@ -2,7 +2,6 @@ package dev.slicerelay.ledger;
 
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Operation;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects a difference, in any order, into a {@link Plan}.
  *
- * <p>A group ends only where the row id crosses a multiple of {@code groupRowCount}. The groups of two offices that receive
- * the same run of rows therefore align after the first, and can share their encoded chunks. Where many rows of one table and
- * operation are far from key order, a {@link KeySorter} regroups them.
+ * <p>A run of one table and operation has the groups of its {@link SharedSelection}s first, and then the listed rows. A {@link
+ * KeySorter} sorts those if they are many and far from key order, or if the plan has selections. Such a plan then does not
+ * depend on row ids, which differ between relays.
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private final Path spillDirectory;
@@ -31,6 +30,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private final SpillBuffer storage;
     private final Int2ObjectOpenHashMap<OpenGroup> openGroups = new Int2ObjectOpenHashMap<>();
 
+    private final List<SharedSelection> selections = new ArrayList<>();
     private @Nullable OpenGroup lastGroup;
     private @Nullable Runnable imageRelease;
     private boolean built;
@@ -46,21 +46,19 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
     @Override
     public void insertRow(int table, int row, long address) {
-        getGroup(table, Operation.INSERT, false).addAddress(row, address, RowImages.ABSENT);
+        getGroup(table, Operation.INSERT, false).addAddress(address, RowImages.ABSENT);
     }
 
     @Override
     public void updateRow(int table, int row, long oldAddress, long newAddress) {
-        getGroup(table, Operation.UPDATE, false).addAddress(row, newAddress, oldAddress);
+        getGroup(table, Operation.UPDATE, false).addAddress(newAddress, oldAddress);
     }
 
     @Override
     public void deleteKey(int table, byte[] key) {
         OpenGroup group = getGroup(table, Operation.DELETE, true);
         group.data.writeBytes(key);
-        if (++group.rowCount == groupRowCount) {
-            group.storeRows();
-        }
+        group.finishRow();
     }
 
     /** Adds the operation, if any, that turns one version into another. Either may be {@link RowImages#ABSENT}. */
@@ -71,10 +69,15 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         if (oldAddress == RowImages.ABSENT) {
             insertRow(table, row, newAddress);
         } else if (newAddress == RowImages.ABSENT) {
-            getGroup(table, Operation.DELETE, false).addAddress(row, oldAddress, RowImages.ABSENT);
+            getGroup(table, Operation.DELETE, false).addAddress(oldAddress, RowImages.ABSENT);
         } else {
             updateRow(table, row, oldAddress, newAddress);
         }
+    }
+
+    /** Adds the entries that are still in {@code added} when the plan is built, and takes over their release. */
+    void addSelections(List<SharedSelection> added) {
+        selections.addAll(added);
     }
 
     /** Keeps the images readable from the first pin that it is given, and returns the action that releases them. */
@@ -92,21 +95,36 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
 
     Plan buildPlan(Position target, int slot, BatchWindow.Pin pin) {
         List<Plan.StoredGroup> groups = new ArrayList<>();
+        for (SharedSelection selection : selections) {
+            selection.scanGroups(
+                    groupRowCount,
+                    group -> groups.add(new Plan.StoredGroup(
+                            group.table(),
+                            group.operation(),
+                            false,
+                            group.rowCount(),
+                            storage.writeBytes(group.toByteArray()),
+                            group.rows())));
+        }
         for (OpenGroup group : openGroups.values()) {
             group.storeRows();
-            if (group.stored.size() > 2) {
-                sortIfScattered(group);
+            if (group.stored.size() > 2 || !selections.isEmpty()) {
+                sortIfNeeded(group);
             }
             groups.addAll(group.stored);
         }
         groups.sort(Comparator.comparingInt(PlanBuilder::getDeliveryOrder));
+        List<Runnable> releaseActions = new ArrayList<>(List.of(retainImages(pin)));
+        selections.forEach(selection -> releaseActions.add(selection.release()));
         built = true;
-        return new Plan(target, slot, groups, storage, retainImages(pin));
+        return new Plan(target, slot, groups, storage, releaseActions);
     }
 
     @Override
     public void close() {
         if (!built) {
+            selections.forEach(selection -> selection.release().run());
+            selections.clear();
             if (imageRelease != null) {
                 imageRelease.run();
                 imageRelease = null;
@@ -115,11 +133,11 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
     }
 
-    private void sortIfScattered(OpenGroup group) {
+    private void sortIfNeeded(OpenGroup group) {
         List<Plan.StoredGroup> unsorted = List.copyOf(group.stored);
         IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup(storage);
         KeySorter sorter = new KeySorter(schema.getTable(group.table), images);
-        if (!sorter.isMostlyOrdered(unsorted.size(), reader)) {
+        if (!selections.isEmpty() || !sorter.isMostlyOrdered(unsorted.size(), reader)) {
             group.stored.clear();
             try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
                 sorter.sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
@@ -155,7 +173,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         final ByteWriter data = new ByteWriter();
         final List<Plan.StoredGroup> stored = new ArrayList<>(1);
         int rowCount;
-        int lastRow;
+
         long lastAddress;
 
         OpenGroup(int table, Operation operation, boolean byKey) {
@@ -164,33 +182,33 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
             this.byKey = byKey;
         }
 
-        /** Row ids no longer ascend, so the addresses decide where groups may end. */
         void addSortedRow(RowGroup.Reference row) {
             if (row.key() != null) {
                 deleteKey(table, row.key());
-                return;
+            } else {
+                addAddress(row.address(), row.oldAddress());
             }
-            boolean isBoundary = Hashing.addLong(0, row.address()) % Math.ceilDiv(groupRowCount, 8) == 0;
-            addAddress(isBoundary ? lastRow ^ groupRowCount : lastRow, row.address(), row.oldAddress());
         }
 
-        void addAddress(int row, long address, long oldAddress) {
-            if (2 * rowCount >= groupRowCount && (row ^ lastRow) >= groupRowCount) {
-                storeRows();
-            }
+        void addAddress(long address, long oldAddress) {
             data.writeSigned(address - lastAddress);
             if (operation == Operation.UPDATE) {
                 data.writeVarint(oldAddress);
             }
             lastAddress = address;
-            lastRow = row;
-            rowCount++;
+            finishRow();
+        }
+
+        void finishRow() {
+            if (++rowCount == groupRowCount) {
+                storeRows();
+            }
         }
 
         void storeRows() {
             if (rowCount > 0) {
                 stored.add(new Plan.StoredGroup(
-                        table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray())));
+                        table, operation, byKey, rowCount, storage.writeBytes(data.toByteArray()), null));
                 data.clear();
                 rowCount = 0;
                 lastAddress = RowImages.ABSENT;

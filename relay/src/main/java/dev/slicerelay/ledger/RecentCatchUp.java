@@ -1,6 +1,5 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.store.RowImages;
 import java.util.BitSet;
@@ -25,25 +24,19 @@ final class RecentCatchUp {
 
     /** {@code changes} must end at the view's horizon. The sink gets old addresses, which the caller must keep readable. */
     void writeDifference(RecentChanges changes) {
-        changes.writeDifference(this::scanBatch, this::writeChange);
-    }
-
-    private void scanBatch(Batch batch, ChangeSet.RowChangeConsumer consumer) {
-        long horizon = batch.getPosition().horizon();
-        batch.getChanges().scanChanges(view.getSlot(), (table, row, oldAddress, newAddress) -> {
-            if (skippedTables.get(table)) {
-                return;
-            }
-            if (horizon < layouts.get(table).conversion()) {
-                consumer.accept(table, row, markUnconverted(oldAddress), markUnconverted(newAddress));
-            } else {
-                consumer.accept(table, row, oldAddress, newAddress);
+        changes.scanNetChanges((table, row, oldAddress, firstHorizon, newAddress, lastHorizon) -> {
+            if (!skippedTables.get(table)) {
+                writeChange(
+                        table,
+                        row,
+                        markUnconverted(table, oldAddress, firstHorizon),
+                        markUnconverted(table, newAddress, lastHorizon));
             }
         });
     }
 
-    private static long markUnconverted(long address) {
-        return address == RowImages.ABSENT ? address : UNCONVERTED;
+    private long markUnconverted(int table, long address, long horizon) {
+        return address != RowImages.ABSENT && horizon < layouts.get(table).conversion() ? UNCONVERTED : address;
     }
 
     private void writeChange(int table, int row, long oldAddress, long newAddress) {

@@ -1,24 +1,17 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.model.Position;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /** The batches after an office's cursor, pinned until closed. */
 public final class RecentChanges implements AutoCloseable {
-    /** Bounds the merge map. A catch-up serves longer ranges with less memory. */
-    private static final int MAX_MERGED_ENTRY_COUNT = 2_000_000;
 
     private final BatchWindow.Pin pin;
     private final int slot;
     private final List<Batch> batches = new ArrayList<>();
     private final Position end;
-    private int largestIndex;
-    private int largestEntryCount;
+
     private long entryCount;
     private boolean officeToggled;
 
@@ -35,10 +28,7 @@ public final class RecentChanges implements AutoCloseable {
                 batch != null && batch.getPosition().horizon() <= endHorizon;
                 batch = batch.getNext()) {
             int count = batch.getChanges().countEntries(slot);
-            if (count > largestEntryCount) {
-                largestEntryCount = count;
-                largestIndex = batches.size();
-            }
+
             if (count > 0) {
                 batches.add(batch);
             }
@@ -75,7 +65,7 @@ public final class RecentChanges implements AutoCloseable {
 
     /** Returns false if the office needs a catch-up or a reconciliation instead. */
     public boolean isMergeable() {
-        return !officeToggled && entryCount - largestEntryCount <= MAX_MERGED_ENTRY_COUNT;
+        return !officeToggled;
     }
 
     BatchWindow.Pin getPin() {
@@ -86,64 +76,33 @@ public final class RecentChanges implements AutoCloseable {
         return slot;
     }
 
-    /**
-     * Writes the net change: each row's first old version against its last new one. Only the smaller batches go through a
-     * map. The largest is streamed, so a reassignment costs one pass and yields the same row groups for every office.
-     */
-    void writeDifference(ChangeSet.RowChangeConsumer consumer) {
-        writeDifference((batch, changes) -> batch.getChanges().scanChanges(slot, changes), consumer);
+    /** Visits the net change of each row. */
+    void scanNetChanges(BatchMerger.NetChangeConsumer consumer) {
+        BatchMerger.mergeBatches(
+                batches.stream()
+                        .map(batch -> new BatchCursor(batch, slot, List.of()))
+                        .toList(),
+                consumer);
     }
 
-    /** Writes the net change of what {@code scanner} visits in each batch. */
-    void writeDifference(BiConsumer<Batch, ChangeSet.RowChangeConsumer> scanner, ChangeSet.RowChangeConsumer consumer) {
-        Long2ObjectOpenHashMap<NetChange> merged = new Long2ObjectOpenHashMap<>();
-        for (int index = 0; index < batches.size(); index++) {
-            boolean afterLargest = index > largestIndex;
-            if (index != largestIndex) {
-                scanner.accept(batches.get(index), (table, row, oldAddress, newAddress) -> {
-                    NetChange change =
-                            merged.computeIfAbsent(packRow(table, row), _ -> new NetChange(oldAddress, afterLargest));
-                    change.newAddress = newAddress;
-                    change.endsAfterLargest = afterLargest;
-                });
-            }
+    /** Writes the net change, as selections from {@code sharedRows} where that pays. */
+    void writeDifference(SharedRowStore sharedRows, PlanBuilder builder) {
+        List<BatchCursor> cursors = new ArrayList<>();
+        for (Batch batch : batches) {
+            List<SharedSelection> selections = sharedRows.selectRows(batch, slot);
+            builder.addSelections(selections);
+            // The offices that plan at the same time sort different tables.
+            selections.forEach(selection -> selection.rows().trySortEntries(batch.getChanges()));
+            selections.forEach(selection -> selection.rows().sortEntries(batch.getChanges()));
+            cursors.add(new BatchCursor(batch, slot, selections));
         }
-        if (!batches.isEmpty()) {
-            scanner.accept(batches.get(largestIndex), (table, row, oldAddress, newAddress) -> {
-                NetChange change = merged.remove(packRow(table, row));
-                consumer.accept(
-                        table,
-                        row,
-                        change == null || change.startsAfterLargest ? oldAddress : change.oldAddress,
-                        change != null && change.endsAfterLargest ? change.newAddress : newAddress);
-            });
-        }
-        long[] remaining = merged.keySet().toLongArray();
-        Arrays.sort(remaining);
-        for (long packed : remaining) {
-            NetChange change = merged.get(packed);
-            consumer.accept((int) (packed >>> 32), (int) packed, change.oldAddress, change.newAddress);
-        }
+        BatchMerger.mergeBatches(
+                cursors,
+                (table, row, oldAddress, _, newAddress, _) -> builder.changeRow(table, row, oldAddress, newAddress));
     }
 
     @Override
     public void close() {
         pin.close();
-    }
-
-    private static long packRow(int table, int row) {
-        return ((long) table << 32) | row;
-    }
-
-    private static final class NetChange {
-        final long oldAddress;
-        final boolean startsAfterLargest;
-        long newAddress;
-        boolean endsAfterLargest;
-
-        NetChange(long oldAddress, boolean startsAfterLargest) {
-            this.oldAddress = oldAddress;
-            this.startsAfterLargest = startsAfterLargest;
-        }
     }
 }

@@ -1,0 +1,76 @@
+package dev.slicerelay.ledger;
+
+import dev.slicerelay.protocol.RowColumns;
+import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.RowImages;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The values of {@value #ROW_COUNT} consecutive ranks of {@link SharedRows}. Immutable. */
+final class ColumnBlock {
+    static final int ROW_COUNT = 512;
+
+    private final RowColumns columns;
+    private final int[] imageLengths;
+
+    /** Set only for the rows that the batch has updated. */
+    private final BitSet[] changedColumns;
+
+    ColumnBlock(SharedRows rows, int block) {
+        SortedEntries entries = rows.getEntries();
+        int firstRank = block * ROW_COUNT;
+        int rowCount = Math.min(ROW_COUNT, entries.getRankCount() - firstRank);
+        List<byte[]> images = new ArrayList<>(rowCount);
+        for (int start = 0; start < rowCount; start += Prefetcher.GROUP_SIZE) {
+            readImages(rows, firstRank + start, Math.min(Prefetcher.GROUP_SIZE, rowCount - start), images);
+        }
+        columns = new RowColumns(rows.getTable().columns(), images);
+        imageLengths = new int[rowCount];
+        changedColumns = new BitSet[rowCount];
+        ColumnComparer comparer = new ColumnComparer(rows.getTable());
+        Map<BitSet, BitSet> distinctChanges = new HashMap<>();
+        for (int row = 0; row < rowCount; row++) {
+            imageLengths[row] = images.get(row).length;
+            long oldAddress = entries.getOldAddress(firstRank + row);
+            if (oldAddress != RowImages.ABSENT) {
+                BitSet changed = new BitSet();
+                comparer.addChangedColumns(rows.getImages().readImage(oldAddress), images.get(row), changed);
+                changedColumns[row] = distinctChanges.computeIfAbsent(changed, _ -> changed);
+            }
+        }
+    }
+
+    private static void readImages(SharedRows rows, int firstRank, int rowCount, List<byte[]> images) {
+        SortedEntries entries = rows.getEntries();
+        long[] addresses = new long[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            addresses[row] = entries.getAddress(firstRank + row);
+        }
+        rows.getImages().prefetchImages(addresses.clone());
+        for (long address : addresses) {
+            images.add(rows.getImages().readImage(address));
+        }
+    }
+
+    RowColumns getColumns() {
+        return columns;
+    }
+
+    int getImageLength(int row) {
+        return imageLengths[row];
+    }
+
+    /** Adds the columns that the batch has changed in {@code updatedRows} to {@code changed}. */
+    void addChangedColumns(int[] updatedRows, BitSet changed) {
+        for (int row : updatedRows) {
+            changed.or(changedColumns[row]);
+        }
+    }
+
+    int getByteCount() {
+        return Math.toIntExact(columns.getByteCount() + 2L * Integer.BYTES * imageLengths.length);
+    }
+}
