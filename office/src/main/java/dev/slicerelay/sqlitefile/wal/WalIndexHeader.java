@@ -65,8 +65,8 @@ public final class WalIndexHeader {
         return new WalChecksum(content.getInt(FRAME_CHECKSUM_OFFSET), content.getInt(FRAME_CHECKSUM_OFFSET + 4));
     }
 
-    /** Returns both salts as one big-endian number. */
-    long getSalt() {
+    /** Returns both salts as one big-endian number. A restart of the WAL changes them. */
+    public long getSalt() {
         return ByteBuffer.wrap(getCopy()).getLong(SALT_OFFSET);
     }
 

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -113,6 +114,11 @@ public interface Dialect extends AutoCloseable {
 
     /** Rolls back the transaction, if one is open. */
     void rollbackTransaction() throws SQLException;
+
+    /** Continues the maintenance of the storage, outside a transaction, and returns the problems that need an operator. */
+    default List<Warning> pollStorageWarnings() throws SQLException {
+        return List.of();
+    }
 
     long markRowChanges() throws SQLException;
 

@@ -97,6 +97,7 @@ final class DatabaseWriter implements AutoCloseable {
     List<Warning> listWarnings() throws SQLException {
         List<Warning> warnings = new ArrayList<>(local.listWarnings());
         warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
+        warnings.addAll(dialect.pollStorageWarnings());
         return warnings;
     }
 

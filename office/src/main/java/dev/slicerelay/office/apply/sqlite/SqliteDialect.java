@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -298,6 +300,11 @@ final class SqliteDialect implements Dialect {
         } else {
             log.rollbackTransaction();
         }
+    }
+
+    @Override
+    public List<Warning> pollStorageWarnings() throws SQLException {
+        return getLog().checkpointer().pollWarnings();
     }
 
     @Override

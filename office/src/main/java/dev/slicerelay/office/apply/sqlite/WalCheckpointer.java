@@ -1,20 +1,23 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checkpoints a SQLite file on a second thread, so that no commit waits for one. The writer's thread calls every method.
+ * Bounds the WAL of a SQLite file, normally without delaying a commit. The writer's thread calls every method.
  *
- * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed. The second thread copies the
- * bulk while commits continue, and the writer then copies the remainder between two transactions.
+ * <p>The WAL restarts only if a write transaction begins when all of it is checkpointed and no reader uses it. A {@link
+ * CheckpointPass} copies the bulk while commits continue, and the writer then copies the remainder between two transactions. If
+ * that has led to no restart and the WAL is oversized, the writer waits for the readers in a {@link WalTruncation}.
  */
 public final class WalCheckpointer {
     /** A checkpoint is due at a WAL size between three quarters of this and all of it. */
@@ -22,119 +25,168 @@ public final class WalCheckpointer {
 
     /** The size to which a restarted WAL is truncated. It has room for the commits during a checkpoint. */
     static final long RETAINED_BYTES = THRESHOLD_BYTES + THRESHOLD_BYTES / 8;
-    /**
-     * While large deliveries queue for the machine, a checkpoint is postponed by random steps of up to this. It would delay
-     * their commits, and so would the checkpoints of all offices at once afterwards.
-     */
-    private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
 
-    private static final int MAX_ROUND_COUNT = 12;
-    private static final String CHECKPOINT = "PRAGMA wal_checkpoint(PASSIVE)";
+    private static final long OVERSIZED_BYTES = 3 * THRESHOLD_BYTES;
+
+    /** An oversized WAL gets a pass this often, even without commits. */
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(3);
+
+    /** After the writer has waited for readers in vain, it waits again after this time, or when the WAL has grown by half. */
+    private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
     private final DatabaseFiles files;
     private final SqlSession writer;
     private final BooleanSupplier isMachineContended;
-    private final long thresholdFrameCount;
-    private long frameCount;
-    private long dueFrameCount;
-    /** The size at which the writer waits for {@link #pass}. */
-    private long maxFrameCount;
+    private final long pageSize;
+    private Generation generation = new Generation(0);
+    private @Nullable CheckpointPass pass;
 
-    private @Nullable Pass pass;
+    /** The WAL since its last restart. Sizes exclude frame headers. */
+    private static final class Generation {
+        final long salt;
+        long sizeBytes;
+        long largestCommitBytes;
 
-    /** A background checkpoint. Completing {@code demand} ends its postponement. */
-    private record Pass(CompletableFuture<Boolean> demand, CompletableFuture<?> end) {}
+        /** Offices with equal write rates on one disk would checkpoint together if this were not random. */
+        long dueBytes = ThreadLocalRandom.current().nextLong(THRESHOLD_BYTES * 3 / 4, THRESHOLD_BYTES);
+
+        /** The size at the end of the last pass, or 0. */
+        long passEndBytes;
+
+        long passEndNanos;
+
+        /** The size at the last wait for readers, or 0. */
+        long waitBytes;
+
+        long waitNanos;
+        boolean hasLongReaders;
+
+        Generation(long salt) {
+            this.salt = salt;
+        }
+
+        boolean isRestartOverdue() {
+            return passEndBytes > 0 && sizeBytes >= OVERSIZED_BYTES;
+        }
+
+        boolean isPassDue() {
+            return sizeBytes >= dueBytes
+                    || (isRestartOverdue() && System.nanoTime() - passEndNanos >= PASS_INTERVAL.toNanos());
+        }
+
+        boolean isWaitDue() {
+            return sizeBytes >= waitBytes + waitBytes / 2 || System.nanoTime() - waitNanos >= WAIT_INTERVAL.toNanos();
+        }
+
+        /** Returns the size at which the writer waits for the pass. */
+        long getMaxBytes() {
+            return Math.max(OVERSIZED_BYTES, passEndBytes + Math.max(THRESHOLD_BYTES, passEndBytes / 4))
+                    + 2 * largestCommitBytes;
+        }
+    }
 
     WalCheckpointer(DatabaseFiles files, SqlSession writer, long pageSize, BooleanSupplier isMachineContended) {
         this.isMachineContended = isMachineContended;
         this.files = files;
         this.writer = writer;
-        thresholdFrameCount = THRESHOLD_BYTES / pageSize;
+        this.pageSize = pageSize;
     }
 
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
-        long size = countFrames(writer);
-        boolean isLargeCommit = size - (size < frameCount ? 0 : frameCount) > thresholdFrameCount;
-        if (pass == null || isLargeCommit) {
-            maxFrameCount = 2 * size + thresholdFrameCount;
+        boolean isLargeCommit = measureGrowth() > THRESHOLD_BYTES;
+        // After a large commit, the remainder of a finished pass is too large for the writer to copy.
+        if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
+            pass = new CheckpointPass(
+                    files, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
+        } else if (pass != null) {
+            if (isLargeCommit) {
+                pass.recordLargeCommit();
+            }
+            if (generation.sizeBytes >= generation.getMaxBytes() - THRESHOLD_BYTES / 4) {
+                // A postponed pass gets time to end before the writer has to wait for it.
+                pass.endPostponement();
+            }
         }
-        if (isLargeCommit && pass != null && pass.end().isDone()) {
-            // The remainder is now too large for the writer to copy.
-            pass = null;
+    }
+
+    /** Returns the number of bytes that were committed since the last call. */
+    private long measureGrowth() throws SQLException {
+        WalIndexHeader header = files.getWalIndex().readHeader();
+        if (header.getSalt() != generation.salt) {
+            generation = new Generation(header.getSalt());
         }
-        frameCount = size;
-        long minDueFrameCount = thresholdFrameCount * 3 / 4;
-        if (frameCount < minDueFrameCount) {
-            // Offices with equal write rates on one disk would otherwise checkpoint together.
-            dueFrameCount = ThreadLocalRandom.current().nextLong(minDueFrameCount, thresholdFrameCount);
-        } else if (pass != null && frameCount >= maxFrameCount - thresholdFrameCount / 4) {
-            // A postponed pass gets time to end before the writer has to wait for it.
-            pass.demand().complete(true);
-        } else if (pass == null && frameCount >= dueFrameCount) {
-            CompletableFuture<Boolean> demand = new CompletableFuture<>();
-            pass = new Pass(
-                    demand,
-                    CompletableFuture.runAsync(
-                            () -> runPass(demand), Thread.ofPlatform().daemon().name("wal-checkpoint")::start));
-        }
+        long addedBytes = header.getFrameCount() * pageSize - generation.sizeBytes;
+        generation.sizeBytes += addedBytes;
+        generation.largestCommitBytes = Math.max(generation.largestCommitBytes, addedBytes);
+        return addedBytes;
     }
 
     /** Called before each write transaction. */
     void completePassIfDue() {
-        if (pass != null && (pass.end().isDone() || frameCount >= maxFrameCount)) {
-            awaitPass();
-            // A reader can prevent the restart.
-            dueFrameCount = frameCount + thresholdFrameCount / 8;
-            runOrWarn(() -> writer.executeSql(CHECKPOINT));
+        if (pass == null || !(pass.isDone() || generation.sizeBytes >= generation.getMaxBytes())) {
+            return;
         }
+        boolean wasBlocked = pass.awaitEnd();
+        pass = null;
+        runOrWarn(files, () -> copyRemainder(wasBlocked));
+        if (generation.sizeBytes >= generation.dueBytes || generation.isRestartOverdue()) {
+            generation.passEndBytes = generation.sizeBytes;
+            generation.passEndNanos = System.nanoTime();
+            // A reader can prevent the restart.
+            generation.dueBytes = generation.sizeBytes + THRESHOLD_BYTES / 8;
+        }
+    }
+
+    private void copyRemainder(boolean wasBlocked) throws SQLException {
+        measureGrowth();
+        WalIndexHeader header = files.getWalIndex().readHeader();
+        if (pageSize * (header.getFrameCount() - header.getCheckpointedFrameCount()) > THRESHOLD_BYTES) {
+            // If the reader ended now, the copy would block the writers for too long.
+            generation.hasLongReaders |= wasBlocked && generation.isRestartOverdue();
+        } else if (!generation.isRestartOverdue()) {
+            CheckpointPass.copyFrames(writer);
+        } else if (generation.isWaitDue()) {
+            generation.waitBytes = generation.sizeBytes;
+            generation.waitNanos = System.nanoTime();
+            generation.hasLongReaders = !WalTruncation.awaitTruncation(writer);
+        } else {
+            generation.hasLongReaders = !WalTruncation.tryTruncate(writer, Duration.ZERO);
+        }
+    }
+
+    /** Called periodically outside transactions, so an oversized WAL also shrinks while the office commits nothing. */
+    List<Warning> pollWarnings() throws SQLException {
+        startPassIfDue();
+        if (generation.sizeBytes >= OVERSIZED_BYTES && pass != null && pass.isDone()) {
+            completePassIfDue();
+        }
+        if (!generation.hasLongReaders) {
+            return List.of();
+        }
+        return List.of(
+                new Warning(
+                        Warning.Kind.OFFICE_WAL_LARGE,
+                        "The WAL of the office database has grown to more than "
+                                + Long.highestOneBit(generation.sizeBytes >> 20)
+                                + " MiB, because read transactions keep it from being reused. End them, or keep each under half a second."));
     }
 
     /** Moves all content into the database file, unless another connection prevents that. The writer must close afterwards. */
     void emptyLog() {
         awaitPass();
-        runOrWarn(() -> {
-            writer.executeSql("PRAGMA busy_timeout = 0");
-            writer.executeSql("PRAGMA wal_checkpoint(TRUNCATE)");
-        });
+        runOrWarn(files, () -> WalTruncation.tryTruncate(writer, Duration.ZERO));
     }
 
     void awaitPass() {
         if (pass != null) {
-            pass.demand().complete(true);
-            pass.end().join();
-            pass = null;
+            pass.awaitEnd();
         }
     }
 
-    private void runPass(CompletableFuture<Boolean> demand) {
-        while (!demand.isDone() && isMachineContended.getAsBoolean()) {
-            long delayMillis = ThreadLocalRandom.current().nextLong(MAX_POSTPONEMENT_MILLIS);
-            demand.copy()
-                    .completeOnTimeout(false, delayMillis, TimeUnit.MILLISECONDS)
-                    .join();
-        }
-        runOrWarn(() -> {
-            try (SqlSession session = SqliteSessions.openSession(
-                    files.getPath().toUri().toString(), "PRAGMA checkpoint_fullfsync = ON")) {
-                // SQLite syncs the database file only after a round during which nothing was committed. Without such a
-                // round, the writer's checkpoint would wait for every page of the pass.
-                for (int round = 0; round < MAX_ROUND_COUNT && files.isUnchanged(); round++) {
-                    long copiedFrameCount = new NativeStatement(session.prepareStatement(CHECKPOINT)).queryLong(2);
-                    if (copiedFrameCount >= countFrames(session)) {
-                        break;
-                    }
-                }
-            }
-        });
-    }
-
-    private static long countFrames(SqlSession session) throws SQLException {
-        return new NativeStatement(session.prepareStatement("PRAGMA wal_checkpoint(NOOP)")).queryLong(1);
-    }
-
-    private void runOrWarn(SqlSession.SqlAction checkpoint) {
+    static void runOrWarn(DatabaseFiles files, SqlSession.SqlAction checkpoint) {
         try {
             // The pages of an unlinked WAL would overwrite those that other connections have committed since.
             if (files.isUnchanged()) {

@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
@@ -84,12 +83,8 @@ final class WriteAheadLog {
         if (increment == 0) {
             throw new SQLException("the write connection has kept its snapshot after a page transaction");
         }
-        try {
-            if (files.getWalIndex().readHeader().hasSameCommit(published)) {
-                ownVersionCount += increment;
-            }
-        } catch (IOException e) {
-            throw new SQLException("cannot read the wal-index of " + files.getPath() + ": " + e, e);
+        if (files.getWalIndex().readHeader().hasSameCommit(published)) {
+            ownVersionCount += increment;
         }
         checkpointer.startPassIfDue();
     }

@@ -371,7 +371,7 @@ class PageTransactionTest {
         }
     }
 
-    private WalIndexHeader readHeader() throws IOException {
+    private WalIndexHeader readHeader() throws SQLException {
         return writer.getLog().files().getWalIndex().readHeader();
     }
 

@@ -1,0 +1,113 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import java.io.File;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WalCheckpointerTest {
+    private final File wal;
+    private final SqlSession writer;
+    private final WriteAheadLog log;
+    private final SqlSession[] readers = new SqlSession[2];
+    private int commitCount;
+
+    WalCheckpointerTest(@TempDir Path directory) throws SQLException {
+        Path file = directory.resolve("office.db");
+        wal = new File(file + "-wal");
+        writer = SqliteSessions.openSession(
+                file.toString(),
+                "PRAGMA page_size = 65536",
+                "PRAGMA journal_mode = WAL",
+                "PRAGMA synchronous = OFF",
+                "PRAGMA wal_autocheckpoint = 0",
+                "CREATE TABLE item AS SELECT '' AS content");
+        log = WriteAheadLog.openLog(file, writer, () -> false);
+        for (int index = 0; index < readers.length; index++) {
+            readers[index] = SqliteSessions.openSession(file.toString(), "BEGIN");
+        }
+    }
+
+    @AfterEach
+    void closeConnections() throws SQLException {
+        for (SqlSession reader : readers) {
+            reader.close();
+        }
+        log.closeWriter();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 300, 130", "20, 30, 300"})
+    void boundsTheWalUnderOverlappingReaders(int commitMib, int count, long maxMib) throws Exception {
+        AtomicBoolean stopped = new AtomicBoolean();
+        renewSnapshot(readers[1]);
+        long dataVersion = log.readDataVersion();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> reading = executor.submit(() -> {
+                for (int round = 0; !stopped.get(); round++) {
+                    renewSnapshot(readers[round % 2]);
+                    Thread.sleep(200);
+                }
+                return null;
+            });
+            try {
+                for (int round = 0; round < count; round++) {
+                    commitContent(commitMib);
+                    assertThat(wal.length() >> 20).isLessThan(maxMib);
+                }
+            } finally {
+                stopped.set(true);
+            }
+            reading.get();
+        }
+        assertThat(log.readDataVersion()).isEqualTo(dataVersion);
+    }
+
+    @Test
+    void reportsALongReaderAndShrinksTheWalAfterItWithoutACommit() throws SQLException {
+        renewSnapshot(readers[0]);
+        commitContent(1);
+        assertThat(log.checkpointer().pollWarnings()).isEmpty();
+        for (int round = 0; round < 100; round++) {
+            commitContent(1);
+        }
+        assertThat(log.checkpointer().pollWarnings()).singleElement().satisfies(warning -> {
+            assertThat(warning.kind()).isEqualTo(Warning.Kind.OFFICE_WAL_LARGE);
+            assertThat(warning.text()).contains("more than 64 MiB");
+        });
+
+        readers[0].executeSql("COMMIT");
+
+        await().pollInSameThread()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> log.checkpointer().pollWarnings().isEmpty());
+        assertThat(wal).isEmpty();
+    }
+
+    private static void renewSnapshot(SqlSession reader) throws SQLException {
+        reader.executeSql("COMMIT");
+        reader.executeSql("BEGIN");
+        assertThat(reader.queryLong("SELECT count(*) FROM item")).isOne();
+    }
+
+    private void commitContent(int sizeMib) throws SQLException {
+        log.beginTransaction();
+        // SQLite would not rewrite a value of the same size and content.
+        writer.executeUpdate("UPDATE item SET content = zeroblob(?)", (sizeMib << 20) + commitCount++);
+        log.commitTransaction();
+    }
+}
