@@ -30,9 +30,15 @@ public final class ChecksummedBlocks {
         }
         byte[] block = new byte[length + CHECKSUM_BYTES];
         new DataInputStream(Channels.newInputStream(file.position(offset))).readFully(block);
-        if (ByteBuffer.wrap(block).getInt(length) != FileOperations.computeChecksum(block, length)) {
-            throw new IOException("checksum mismatch in " + length + " bytes at offset " + offset);
+        return extractBlock(block, 0, length, offset);
+    }
+
+    /** Returns the verified data of the block at {@code start} of {@code buffer}, which was read from {@code fileOffset}. */
+    public static byte[] extractBlock(byte[] buffer, int start, int length, long fileOffset) throws IOException {
+        byte[] data = Arrays.copyOfRange(buffer, start, start + length);
+        if (ByteBuffer.wrap(buffer).getInt(start + length) != FileOperations.computeChecksum(data, length)) {
+            throw new IOException("checksum mismatch in " + length + " bytes at offset " + fileOffset);
         }
-        return Arrays.copyOf(block, length);
+        return data;
     }
 }

@@ -12,13 +12,11 @@ import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Explains the membership of rows in one office's slice, by following the flows backward. */
 final class Explainer {
     private static final int MAX_LINES = 200;
+    private static final int MAX_ATTEMPT_COUNT = 20;
 
     private record Node(Layer layer, int row) {}
 
@@ -37,31 +36,55 @@ final class Explainer {
     private final OfficeSets sets;
     private final int slot;
 
-    /** For each flow, the value id and the row id of each source row that has the office, sorted. */
-    private final Map<Flow.ToParent, long[]> memberChildren = new HashMap<>();
+    private final ChildFinder childFinder;
 
-    Explainer(Definition definition, OfficeSets sets, int slot) {
-        this.definition = definition;
-        this.sets = sets;
+    private Explainer(Slices slices, int slot, ChildFinder childFinder) {
+        definition = slices.getDefinition();
+        sets = slices.getSets();
         this.slot = slot;
+        this.childFinder = childFinder;
     }
 
-    RowExplanation explainRow(TableGraph table, byte[] key) {
+    /** Explains a row at one horizon. The search restarts after each scan, because batches commit meanwhile. */
+    static RowExplanation explainRow(Slices slices, int slot, Supplier<TableGraph> table, byte[] key, Lock readLock) {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            ChildFinder childFinder = new ChildFinder(slices.getSets(), slot);
+            do {
+                readLock.lock();
+                try {
+                    RowExplanation explanation =
+                            new Explainer(slices, slot, childFinder).tryExplainRow(table.get(), key);
+                    if (explanation != null) {
+                        return explanation;
+                    }
+                } finally {
+                    readLock.unlock();
+                }
+            } while (childFinder.runRequestedScan(readLock));
+        }
+        throw new IllegalStateException(
+                "the rows that reference this row changed during each of " + MAX_ATTEMPT_COUNT + " scans; retry");
+    }
+
+    /** Returns null if the results of {@link #childFinder} are missing or stale. */
+    private @Nullable RowExplanation tryExplainRow(TableGraph table, byte[] key) {
         int row = table.index.findId(key);
         if (!hasRow(table, row)) {
             return new RowExplanation(false, List.of(formatKey(table.table, key) + " does not exist at the source"));
         }
         Node node = new Node(table.getSliceLayer(), row);
-        return hasOffice(node)
-                ? new RowExplanation(true, findChain(node))
-                : new RowExplanation(false, listFailures(table, row));
+        if (!hasOffice(node)) {
+            return new RowExplanation(false, listFailures(table, row));
+        }
+        List<String> chain = findChain(node);
+        return chain == null ? null : new RowExplanation(true, chain);
     }
 
     /** Searches breadth-first inside a cycle. An input from an earlier stage always leads to a seed, so it ends that search. */
-    private List<String> findChain(Node start) {
+    private @Nullable List<String> findChain(Node start) {
         Set<Node> visited = new HashSet<>(Set.of(start));
         Deque<Step> pending = new ArrayDeque<>(List.of(new Step(start, null, null)));
-        while (true) {
+        while (!pending.isEmpty()) {
             Step step = pending.remove();
             Node node = step.node();
             for (RuleMask seed : node.layer().seeds) {
@@ -71,9 +94,17 @@ final class Explainer {
             }
             for (Flow flow : node.layer().inputs) {
                 boolean isInternal = flow.source().hasInternalOutput(flow);
-                List<Step> sources = (isInternal && flow instanceof Flow.ToParent toParent
-                                ? findMemberChildren(toParent, node.row())
-                                : flow.findSourceRows(node.row()))
+                IntStream sourceRows = flow instanceof Flow.ToParent toParent
+                        ? childFinder.findChildren(toParent, node.row())
+                        : IntStream.of(
+                                flow instanceof Flow.ToChildren toChildren
+                                        ? toChildren.findParent(node.row())
+                                        : node.row());
+                if (sourceRows == null) {
+                    return null;
+                }
+                List<Step> sources = sourceRows
+                        .filter(row -> row != Slices.NOT_FOUND)
                         .mapToObj(row -> new Node(flow.source(), row))
                         .filter(source -> hasOffice(source) && visited.add(source))
                         .limit(isInternal ? Long.MAX_VALUE : 1)
@@ -86,23 +117,7 @@ final class Explainer {
                 pending.addAll(sources);
             }
         }
-    }
-
-    /** Scans the source once and not for each row of a cycle, because the writer is excluded meanwhile. */
-    private IntStream findMemberChildren(Flow.ToParent flow, int row) {
-        long[] references = memberChildren.computeIfAbsent(
-                flow,
-                _ -> IntStream.range(0, flow.source().table.getRowLimit())
-                        .filter(child -> flow.edge().getValue(child) != Slices.NOT_FOUND
-                                && hasOffice(new Node(flow.source(), child)))
-                        .mapToLong(child -> ((long) flow.edge().getValue(child) << 32) | child)
-                        .sorted()
-                        .toArray());
-        long value = flow.findValue(row);
-        int first = Arrays.binarySearch(references, value << 32);
-        return Arrays.stream(references, first < 0 ? ~first : first, references.length)
-                .takeWhile(reference -> reference >> 32 == value)
-                .mapToInt(reference -> (int) reference);
+        return null;
     }
 
     private List<String> formatChain(Step last, Rule seed) {

@@ -7,7 +7,6 @@ import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.Worker;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One way in which the office sets of a source layer contribute to those of a target layer. */
@@ -25,9 +24,6 @@ sealed interface Flow {
     /** Loads what {@link #addInput} reads for a chain of rows of the target. */
     void prefetchInputs(Prefetcher rows);
 
-    /** Returns the rows of the source that contribute to a row of the target. It may scan the source. */
-    IntStream findSourceRows(int row);
-
     /** A selected row is in the slice. */
     record ToSlice(Layer source, Layer target) implements Flow {
         @Override
@@ -41,11 +37,6 @@ sealed interface Flow {
         }
 
         @Override
-        public IntStream findSourceRows(int row) {
-            return IntStream.of(row);
-        }
-
-        @Override
         public void prefetchInputs(Prefetcher rows) {
             source.prefetchSets(rows);
         }
@@ -53,7 +44,7 @@ sealed interface Flow {
 
     /** A {@code child_of} rule. */
     record ToChildren(Layer source, Layer target, Edge edge, RuleMask mask) implements Flow {
-        private int findParent(int row) {
+        int findParent(int row) {
             return mask.getSet(row) == EMPTY ? NOT_FOUND : edge.getParent(row);
         }
 
@@ -68,11 +59,6 @@ sealed interface Flow {
         @Override
         public void propagateChange(int row, int oldSet, int newSet) {
             edge.invalidateChildren(edge.domain.getValue(row), target, target.needsRetraction(oldSet, newSet));
-        }
-
-        @Override
-        public IntStream findSourceRows(int row) {
-            return IntStream.of(findParent(row)).filter(parent -> parent != NOT_FOUND);
         }
 
         @Override
@@ -160,13 +146,6 @@ sealed interface Flow {
             } else {
                 target.invalidateRow(parent, effect == SetMultisets.Effect.LOSS);
             }
-        }
-
-        @Override
-        public IntStream findSourceRows(int row) {
-            int value = findValue(row);
-            return IntStream.range(0, value == NOT_FOUND ? 0 : source.table.getRowLimit())
-                    .filter(child -> edge.getValue(child) == value);
         }
     }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -208,9 +209,9 @@ public final class Mirror implements Slices, AutoCloseable {
         return checkpoint.copy();
     }
 
-    /** Returns why the row with {@code key} is or is not in the slice of {@code slot}. A reader method that may scan tables. */
-    public RowExplanation explainRow(int slot, int table, byte[] key) {
-        return new Explainer(definition, getSets(), slot).explainRow(getCommittedTable(table), key);
+    /** Returns why the row with {@code key} is or is not in the slice of {@code slot}. It holds {@code readLock} only briefly. */
+    public RowExplanation explainRow(int slot, int table, byte[] key, Lock readLock) {
+        return Explainer.explainRow(this, slot, () -> getCommittedTable(table), key, readLock);
     }
 
     /** Returns the position of the last commit, or {@link Position#NONE} during the load. */

@@ -49,6 +49,10 @@ final class Auditor {
     private @Nullable Audit audit;
     private @Nullable AuditResult unrepairedResult;
     private CompletableFuture<?> runningTask = CompletableFuture.completedFuture(null);
+
+    /** Whether the ledger revoked the last audit's view, so that another audit must start with a detached one. */
+    private boolean wasRevoked;
+
     private long lastQueryNanos;
     private long repairedRowCount;
     private int backoffCount;
@@ -56,6 +60,15 @@ final class Auditor {
     private record Request(boolean repair, CompletableFuture<AuditResult> result) {}
 
     private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {
+        boolean tryProcessAnswer(byte[] answer) {
+            if (!view.tryResume()) {
+                return false;
+            }
+            comparison.processAnswer(answer);
+            view.suspend();
+            return true;
+        }
+
         void close() {
             comparison.close();
             view.close();
@@ -109,7 +122,7 @@ final class Auditor {
 
     /** Starts an audit if one is due. No delivery may be in flight, so that the office is at {@code horizon}. */
     void startIfDue(long horizon, int slot) {
-        if (audit != null || (queuedRequests.isEmpty() && !reserveBackgroundAudit())) {
+        if (audit != null || (!wasRevoked && queuedRequests.isEmpty() && !reserveBackgroundAudit())) {
             return;
         }
         SliceView view = ledger.findView(horizon, slot);
@@ -120,13 +133,20 @@ final class Auditor {
                     ledger.startComparison(
                             view,
                             Comparison.createFirstQuery(view.getSchema(), false),
-                            !queuedRequests.isEmpty(),
+                            !queuedRequests.isEmpty() && !wasRevoked,
                             report),
                     report,
                     new Inspection(link, runtime.createId()));
             backoffCount = latestReport.get().auditRequested() ? Math.min(MAX_BACKOFF_COUNT, backoffCount + 1) : 0;
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
+            if (wasRevoked) {
+                wasRevoked = false;
+                runningTask = CompletableFuture.runAsync(() -> ledger.detachView(view), runtime.auditExecutor());
+            } else {
+                view.suspend();
+                runningTask = CompletableFuture.completedFuture(null);
+            }
             continueAudit(audit);
         }
     }
@@ -135,14 +155,23 @@ final class Auditor {
         Audit current = audit;
         byte[] answer = current == null ? null : current.inspection().addPage(page);
         if (current != null && answer != null) {
-            runningTask = CompletableFuture.runAsync(
-                    () -> current.comparison().processAnswer(answer), runtime.auditExecutor());
-            executor.continueAfter(runningTask, _ -> {
-                if (current.equals(audit)) {
-                    continueAudit(current);
-                }
-            });
+            processAnswer(current, answer);
         }
+    }
+
+    /** Processes {@code answer} on a worker and continues the audit, unless its view was revoked. */
+    private void processAnswer(Audit current, byte[] answer) {
+        CompletableFuture<Boolean> task =
+                runningTask.thenApplyAsync(_ -> current.tryProcessAnswer(answer), runtime.auditExecutor());
+        runningTask = task;
+        executor.continueAfter(task, hasRun -> {
+            if (current.equals(audit) && hasRun) {
+                continueAudit(current);
+            } else if (current.equals(audit)) {
+                cancelAudit();
+                wasRevoked = true;
+            }
+        });
     }
 
     /** Abandons the audit in progress, because a reconciliation takes over the office's one inspection. */

@@ -276,7 +276,7 @@ final class DeliveryLoop {
             }
             phase = Phase.CATCHING_UP;
             Position start = cursor;
-            planOnWorker(runtime.planningExecutor(), () -> planner.planCatchUp(from, start));
+            planOnWorker(planner.createCatchUpExecutor(runtime, start), () -> planner.planCatchUp(from, start));
             return;
         }
         phase = Phase.LIVE;
@@ -364,7 +364,10 @@ final class DeliveryLoop {
                 transfer.releaseBudget();
             }
         } else if (transfer.needsCatchUp()) {
-            runTransferStep(runtime.planningExecutor(), transfer, () -> planner.appendCatchUp(transfer));
+            runTransferStep(
+                    planner.createCatchUpExecutor(runtime, transfer.getTarget()),
+                    transfer,
+                    () -> planner.appendCatchUp(transfer));
         } else if (link.isWritable()) {
             runTransferStep(
                     phase == Phase.LIVE ? chooseLiveExecutor(expectedRowCount) : runtime.bulkExecutor(),

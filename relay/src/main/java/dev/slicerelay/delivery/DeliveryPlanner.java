@@ -7,6 +7,8 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /** Turns one office's differences in the ledger into {@link Work}. It has no mutable state, so workers may call it. */
@@ -67,6 +69,24 @@ final class DeliveryPlanner {
                     Phase.LIVE,
                     generation.ledger().planRecentChanges(changes));
         }
+    }
+
+    /** Returns the executor for the catch-up from {@code from}, which depends on its size. */
+    Executor createCatchUpExecutor(DeliveryRuntime runtime, Position from) {
+        return task -> {
+            // A failure of the estimate recurs in the task, which reports it.
+            var _ = CompletableFuture.runAsync(
+                    () -> {
+                        boolean isSmall = true;
+                        try {
+                            isSmall = generation.ledger().isSmallCatchUp(officeId, from);
+                        } finally {
+                            Executor executor = isSmall ? Runnable::run : runtime.planningExecutor();
+                            executor.execute(task);
+                        }
+                    },
+                    runtime.catchUpExecutor());
+        };
     }
 
     /** Plans the changes after {@code cursor}, or a reconciliation if the ledger no longer has them. */

@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
  * @param random thread-safe
  * @param liveExecutor plans and encodes the deliveries to current offices that are too large for a link's thread
  * @param largeLiveExecutor takes the largest of those, so that the others do not queue behind the plans of a reassignment
- * @param planningExecutor plans catch-ups, reconciliations and first loads
+ * @param catchUpExecutor plans small catch-ups, so that they do not queue behind large ones
+ * @param planningExecutor plans large catch-ups, reconciliations and first loads
  * @param bulkExecutor encodes them
  * @param auditExecutor compares the inventories of current offices
  */
@@ -20,6 +21,7 @@ public record DeliveryRuntime(
         RandomGenerator random,
         Executor liveExecutor,
         Executor largeLiveExecutor,
+        Executor catchUpExecutor,
         Executor planningExecutor,
         Executor bulkExecutor,
         Executor auditExecutor) {

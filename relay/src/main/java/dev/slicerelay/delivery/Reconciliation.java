@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A partial reconciliation compares only the tables whose content the office's position does not determine, and catches
  * up the others from the log. It becomes a full one if the log cannot give their difference.
+ *
+ * <p>The view is suspended between answers. If the ledger revokes it, the comparison starts again with a detached view, so even
+ * the slowest office repeats it only once.
  */
 final class Reconciliation implements AutoCloseable {
     private final Generation generation;
@@ -27,6 +30,7 @@ final class Reconciliation implements AutoCloseable {
     private PlanBuilder builder;
     private @Nullable SliceView view;
     private @Nullable Comparison comparison;
+    private boolean wasRevoked;
 
     Reconciliation(Generation generation, String officeId, Position from, long id, BitSet comparedTables) {
         this.comparedTables = comparedTables;
@@ -76,19 +80,36 @@ final class Reconciliation implements AutoCloseable {
     /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
     @Nullable
     Plan processAnswer(byte[] answer) {
+        if (view != null && !view.tryResume()) {
+            wasRevoked = true;
+            restartComparison();
+            return null;
+        }
         if (view == null || comparison == null) {
             view = generation.ledger().openView(officeId);
             if (isPartial() && !generation.ledger().writeChanges(view, from, comparedTables, builder)) {
-                close();
-                view = null;
-                builder = generation.ledger().createPlanBuilder();
+                restartComparison();
                 comparedTables.clear();
                 return null;
+            }
+            if (wasRevoked) {
+                generation.ledger().detachView(view);
             }
             comparison = generation.ledger().startComparison(view, getQuery(), true, builder);
         }
         comparison.processAnswer(answer);
-        return comparison.isComplete() ? builder.buildPlan(view) : null;
+        if (comparison.isComplete()) {
+            return builder.buildPlan(view);
+        }
+        view.suspend();
+        return null;
+    }
+
+    private void restartComparison() {
+        close();
+        view = null;
+        comparison = null;
+        builder = generation.ledger().createPlanBuilder();
     }
 
     @Override

@@ -1,23 +1,31 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.model.Position;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recent batches, from which connected offices are served, and the pins that keep old versions readable.
  *
- * <p>This object's monitor guards the mutable state. Only the capture thread appends and evicts.
+ * <p>A pin is active only while its owner computes. An owner that waits for an office suspends it, and the window revokes a
+ * suspended pin that keeps it over its byte budget. No reader can therefore see a row id or an image being reused.
+ *
+ * <p>This object's monitor guards the mutable state, including that of the pins. Only the capture thread appends and evicts.
  */
 final class BatchWindow {
-    private static final long MAX_BYTE_COUNT = 512L << 20;
+    /** The objects around a change set, which are all that an empty batch takes. */
+    private static final long BATCH_OVERHEAD_BYTES = 256;
 
     private final long retentionNanos;
     private final Map<Long, Batch> batches = new HashMap<>();
     private final TreeMap<Long, Integer> graphPins = new TreeMap<>();
     private final TreeMap<Long, Integer> imagePins = new TreeMap<>();
+    private final Set<Pin> suspendedPins = new HashSet<>();
     private Batch oldest;
     private volatile Batch head;
     private long byteCount;
@@ -38,7 +46,7 @@ final class BatchWindow {
 
     synchronized void appendBatch(Batch batch) {
         batches.put(batch.getPosition().horizon(), batch);
-        byteCount += batch.getByteCount();
+        byteCount += BATCH_OVERHEAD_BYTES + batch.getByteCount();
         head.setNext(batch);
         head = batch;
     }
@@ -57,16 +65,23 @@ final class BatchWindow {
         return new Pin(batch);
     }
 
-    synchronized Bounds evictBatches(long nowNanos) {
-        long pinned = graphPins.isEmpty() ? Long.MAX_VALUE : graphPins.firstKey();
-        for (Batch next = oldest.getNext();
-                next != null && oldest.getPosition().horizon() < pinned;
-                next = oldest.getNext()) {
-            if (nowNanos - next.getPublishedNanos() < retentionNanos && byteCount <= MAX_BYTE_COUNT) {
+    /** Evicts the unpinned batches that have expired, and the oldest batches beyond {@code maxByteCount} that no active pin holds. */
+    synchronized Bounds evictBatches(long nowNanos, long maxByteCount) {
+        for (Batch next = oldest.getNext(); next != null; next = oldest.getNext()) {
+            long horizon = oldest.getPosition().horizon();
+            boolean isOverBudget = byteCount > maxByteCount;
+            if (isOverBudget && graphPins.containsKey(horizon)) {
+                suspendedPins.stream()
+                        .filter(pin -> pin.position.horizon() == horizon)
+                        .toList()
+                        .forEach(Pin::close);
+            }
+            if (graphPins.containsKey(horizon)
+                    || (!isOverBudget && nowNanos - next.getPublishedNanos() < retentionNanos)) {
                 break;
             }
-            batches.remove(oldest.getPosition().horizon());
-            byteCount -= next.getByteCount();
+            batches.remove(horizon);
+            byteCount -= BATCH_OVERHEAD_BYTES + next.getByteCount();
             oldest = next;
         }
         long graphHorizon = oldest.getPosition().horizon();
@@ -78,26 +93,60 @@ final class BatchWindow {
         pins.merge(horizon, count, (left, right) -> left + right == 0 ? null : left + right);
     }
 
-    /** Keeps the batches, row ids, sets and images from one horizon on valid. Its owner closes it once. */
+    /** Keeps the batches, row ids and images from one horizon on valid until it is closed or revoked. */
     final class Pin implements AutoCloseable {
-        private final Batch batch;
+        private final Position position;
+
+        /** Null once the pin is closed, because a batch keeps all later ones reachable. */
+        private volatile @Nullable Batch batch;
 
         private Pin(Batch batch) {
             this.batch = batch;
+            position = batch.getPosition();
+        }
+
+        Position getPosition() {
+            return position;
         }
 
         Batch getBatch() {
-            return batch;
+            Batch pinned = batch;
+            if (pinned == null) {
+                throw new IllegalStateException("horizon " + position.horizon() + " is no longer pinned");
+            }
+            return pinned;
         }
 
-        /** Pins only the images, beyond the life of this pin, until the returned action runs. */
+        /** Allows the window to revoke this pin. Its owner must read nothing until {@link #tryResume} succeeds. */
+        void suspend() {
+            synchronized (BatchWindow.this) {
+                if (batch != null) {
+                    suspendedPins.add(this);
+                }
+            }
+        }
+
+        /** Ends a suspension, or returns false if the pin was revoked. */
+        boolean tryResume() {
+            synchronized (BatchWindow.this) {
+                suspendedPins.remove(this);
+                return batch != null;
+            }
+        }
+
+        /** Pins only the images, which must still be pinned, beyond the life of this pin, until the returned action runs. */
         Runnable retainImages() {
-            return pinImages(batch.getPosition().horizon());
+            return pinImages(position.horizon());
         }
 
         @Override
         public void close() {
-            addPins(graphPins, batch.getPosition().horizon(), -1);
+            synchronized (BatchWindow.this) {
+                if (tryResume()) {
+                    batch = null;
+                    addPins(graphPins, position.horizon(), -1);
+                }
+            }
         }
     }
 

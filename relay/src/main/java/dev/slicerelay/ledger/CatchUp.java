@@ -1,44 +1,45 @@
 package dev.slicerelay.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.ledger.log.OfficeHistory;
 import dev.slicerelay.store.RowImages;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Computes the net difference between an office's slice at an old horizon and a {@link SliceView}.
  *
- * <p>The office held a key at the old horizon exactly when its first later event is the loss of a row that already existed
- * then, or, without an event, when the row is in the view and already existed. Updates are not logged: a row's version
- * carries its horizon. The cost is the office's own events plus one scan, however often a row changed.
+ * <p>The {@link OfficeHistory} gives the rows of the old horizon whose membership has changed. Those that are in the view were
+ * gained, and the others were lost. Updates and inserts are not logged: one scan finds them by the horizons in their versions.
+ * A row that was created since may have the id of a lost row, or its key; the latter makes the two an update.
+ *
+ * <p>All state is bitmaps of row ids, and only the keys of the lost rows are read from the log.
  */
 final class CatchUp {
+    /** The number of rows that are looked up under one read lock. */
+    private static final int LOOKUP_ROW_COUNT = 2048;
+
     private final SliceView view;
-    private final long fromHorizon;
-    private final BitSet skippedTables;
+    private final OfficeHistory history;
     private final DifferenceSink sink;
-    private final List<TableEvents> tables;
-    private boolean officeToggled;
+    private final Map<Integer, Upserts> upsertsByTable = new TreeMap<>();
 
-    /**
-     * @param held rows of the view with an event, which the office held
-     * @param notHeld rows of the view with an event, which the office did not hold
-     * @param gainedKeys keys outside the view whose latest event so far is a gain
-     */
-    private record TableEvents(RoaringBitmap held, RoaringBitmap notHeld, Set<ByteBuffer> gainedKeys) {}
+    /** The disjoint sets of the view's rows to send. */
+    private record Upserts(RoaringBitmap inserts, RoaringBitmap updates) {}
 
-    CatchUp(SliceView view, long fromHorizon, BitSet skippedTables, DifferenceSink sink) {
-        this.skippedTables = skippedTables;
+    /** {@code history} ends at the horizon of {@code view}. */
+    CatchUp(SliceView view, OfficeHistory history, DifferenceSink sink) {
         this.view = view;
-        this.fromHorizon = fromHorizon;
+        this.history = history;
         this.sink = sink;
-        tables = view.getSchema().tables().stream()
-                .map(_ -> new TableEvents(new RoaringBitmap(), new RoaringBitmap(), new HashSet<>()))
-                .toList();
     }
 
     /**
@@ -46,54 +47,86 @@ final class CatchUp {
      *
      * @param resendRegained whether to include unchanged rows that left the slice and came back
      */
-    boolean writeDifference(MembershipLog log, boolean resendRegained) {
-        if (view.getSlot() == Slices.NOT_FOUND
-                || !log.scanEvents(
-                        view.getSlot(), fromHorizon, view.getPosition().horizon(), this::processEvent)
-                || officeToggled) {
+    boolean writeDifference(BitSet skippedTables, boolean resendRegained) {
+        Map<Integer, OfficeHistory.TableMoves> moves =
+                history.computeMoves(skippedTables, resendRegained).orElse(null);
+        if (moves == null) {
             return false;
         }
-        for (int table = 0; table < tables.size(); table++) {
-            if (!skippedTables.get(table)) {
-                writeUpserts(table, resendRegained);
-            }
+        int tableCount = view.getSchema().tables().size();
+        for (int table = skippedTables.nextClearBit(0);
+                table < tableCount;
+                table = skippedTables.nextClearBit(table + 1)) {
+            upsertsByTable.put(table, findWrittenRows(table));
         }
+        Map<Integer, RoaringBitmap> lostRows = new HashMap<>();
+        moves.forEach((table, tableMoves) -> lostRows.put(table, applyMoves(table, tableMoves)));
+        lostRows.values().removeIf(RoaringBitmap::isEmpty);
+        if (!history.scanKeys(lostRows, this::writeLostKeys)) {
+            return false;
+        }
+        upsertsByTable.forEach((table, upserts) -> {
+            scanRowsInView(
+                    table, upserts.updates(), (row, address) -> sink.updateRow(table, row, RowImages.ABSENT, address));
+            scanRowsInView(table, upserts.inserts(), (row, address) -> sink.insertRow(table, row, address));
+        });
         return true;
     }
 
-    private void processEvent(LogEvent event) {
-        if (event.kind() == LogEvent.Kind.OFFICE_TOGGLED) {
-            officeToggled = true;
-            return;
-        }
-        if (skippedTables.get(event.table())) {
-            return;
-        }
-        TableEvents events = tables.get(event.table());
-        boolean heldIfFirst = event.kind() == LogEvent.Kind.LOSS && event.createdHorizon() <= fromHorizon;
-        int row = view.findRow(event.table(), event.key());
-        if (row != Slices.NOT_FOUND) {
-            if (!events.held().contains(row) && !events.notHeld().contains(row)) {
-                (heldIfFirst ? events.held() : events.notHeld()).add(row);
+    private Upserts findWrittenRows(int table) {
+        Upserts upserts = new Upserts(new RoaringBitmap(), new RoaringBitmap());
+        RowImages images = view.getImages();
+        long fromHorizon = history.fromHorizon();
+        ImagePrefetcher prefetcher = new ImagePrefetcher(images, (row, address) -> {
+            if (images.getChangedHorizon(address) > fromHorizon) {
+                (images.getCreatedHorizon(address) > fromHorizon ? upserts.inserts() : upserts.updates()).add(row);
             }
-        } else if (event.kind() == LogEvent.Kind.GAIN) {
-            events.gainedKeys().add(ByteBuffer.wrap(event.key()));
-        } else if (!events.gainedKeys().remove(ByteBuffer.wrap(event.key())) && heldIfFirst) {
-            sink.deleteKey(event.table(), event.key());
+        });
+        view.scanRows(table, fromHorizon, prefetcher);
+        prefetcher.flushRows();
+        return upserts;
+    }
+
+    /** Adds the gained and the regained rows to the table's upserts, and returns the lost rows. */
+    private RoaringBitmap applyMoves(int table, OfficeHistory.TableMoves moves) {
+        Upserts upserts = requireNonNull(upsertsByTable.get(table));
+        RoaringBitmap gainedRows = new RoaringBitmap();
+        scanRowsInView(
+                table, RoaringBitmap.andNot(moves.toggledRows(), upserts.inserts()), (row, _) -> gainedRows.add(row));
+        upserts.inserts().or(gainedRows);
+        upserts.updates().or(moves.movedRows());
+        upserts.updates().andNot(upserts.inserts());
+        return RoaringBitmap.andNot(moves.toggledRows(), gainedRows);
+    }
+
+    private void writeLostKeys(int table, List<byte[]> keys) {
+        Upserts upserts = requireNonNull(upsertsByTable.get(table));
+        if (upserts.inserts().isEmpty()) {
+            keys.forEach(key -> sink.deleteKey(table, key));
+            return;
+        }
+        for (int start = 0; start < keys.size(); start += LOOKUP_ROW_COUNT) {
+            int[] rows = view.findRows(table, keys.subList(start, Math.min(keys.size(), start + LOOKUP_ROW_COUNT)));
+            for (int index = 0; index < rows.length; index++) {
+                if (rows[index] == Slices.NOT_FOUND) {
+                    sink.deleteKey(table, keys.get(start + index));
+                } else {
+                    upserts.inserts().remove(rows[index]);
+                    upserts.updates().add(rows[index]);
+                }
+            }
         }
     }
 
-    private void writeUpserts(int table, boolean resendRegained) {
-        TableEvents events = tables.get(table);
-        RowImages images = view.getImages();
-        boolean hasEvents = !events.held().isEmpty() || !events.notHeld().isEmpty();
-        view.scanRows(table, hasEvents ? -1 : fromHorizon, (row, address) -> {
-            boolean regained = events.held().contains(row);
-            if (events.notHeld().contains(row) || (!regained && images.getCreatedHorizon(address) > fromHorizon)) {
-                sink.insertRow(table, row, address);
-            } else if ((regained && resendRegained) || images.getChangedHorizon(address) > fromHorizon) {
-                sink.updateRow(table, row, RowImages.ABSENT, address);
+    private void scanRowsInView(int table, RoaringBitmap rows, Slices.RowConsumer consumer) {
+        int[] buffer = new int[Math.min(LOOKUP_ROW_COUNT, rows.getCardinality())];
+        for (BatchIterator batches = rows.getBatchIterator(); batches.hasNext(); ) {
+            long[] addresses = view.findAddresses(table, Arrays.copyOf(buffer, batches.nextBatch(buffer)));
+            for (int index = 0; index < addresses.length; index++) {
+                if (addresses[index] != RowImages.ABSENT) {
+                    consumer.accept(buffer[index], addresses[index]);
+                }
             }
-        });
+        }
     }
 }

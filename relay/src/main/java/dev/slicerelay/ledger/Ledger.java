@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.log.MembershipLog;
+import dev.slicerelay.ledger.log.MembershipRecorder;
+import dev.slicerelay.ledger.log.OfficeHistory;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.InventoryQuery;
@@ -44,6 +47,9 @@ public final class Ledger {
     /** How long a {@link RebuildDifference} is kept, as a multiple of {@link LedgerOptions#windowRetention}. */
     private static final int REBUILD_RETENTION_FACTOR = 4;
 
+    /** The most row groups that a small catch-up reads from the log. */
+    private static final long SMALL_CATCH_UP_GROUP_COUNT = 64;
+
     private final Slices slices;
 
     private final Lock readLock;
@@ -59,7 +65,7 @@ public final class Ledger {
 
     private volatile boolean hasSuccessor;
 
-    /** Completes when the log has the events of every published batch. A failure is permanent. */
+    /** Completes when the log has the entries of every published batch. A failure is permanent. */
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
 
     private int unrecordedBatchCount;
@@ -86,7 +92,11 @@ public final class Ledger {
         sharedRows = new SharedRowStore(schema, slices.getImages(), options);
         window = new BatchWindow(
                 new Batch(position, ChangeSet.EMPTY, options.nanoClock().getAsLong()), options.windowRetention());
-        log = new MembershipLog(directory, storeId, position, options);
+        log = new MembershipLog(
+                directory,
+                storeId,
+                position,
+                new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -148,7 +158,7 @@ public final class Ledger {
         rebuildNanos = options.nanoClock().getAsLong();
     }
 
-    /** Waits until the log has the events of every published batch. */
+    /** Waits until the log has the entries of every published batch. */
     public void awaitLog() {
         recorded.join();
     }
@@ -161,11 +171,10 @@ public final class Ledger {
         }
         // Recording reads the old version of each row that moves, so it would delay the next batch.
         BatchWindow.Pin pin = requireNonNull(window.pinHorizon(getHead().horizon()));
-        int slotLimit = slices.getSlotLimit();
         recorded = recorded.thenRunAsync(
                 () -> {
                     try (pin) {
-                        MembershipRecorder.recordBatch(log, slices, slotLimit, position, changes);
+                        MembershipRecorder.recordBatch(log, slices, position, changes);
                     }
                 },
                 options.fileExecutor());
@@ -175,7 +184,9 @@ public final class Ledger {
 
     public void releaseHorizons(Releaser releaser) {
         long nowNanos = options.nanoClock().getAsLong();
-        BatchWindow.Bounds bounds = window.evictBatches(nowNanos);
+        long otherBytes =
+                requireNonNull(sharedScan.get()).map(SharedScan::getByteCount).orElse(0L);
+        BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.memoryBytes() - otherBytes);
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
         if (nowNanos - rebuildNanos
@@ -188,8 +199,9 @@ public final class Ledger {
 
     /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
     public CompletableFuture<Void> flushLog() {
-        recorded = recorded.thenRunAsync(log::flushSegment, options.fileExecutor());
-        return recorded;
+        CompletableFuture<Runnable> sealed = recorded.thenApply(_ -> log.sealSegment());
+        recorded = sealed.thenRun(() -> {});
+        return sealed.thenAcceptAsync(Runnable::run, options.fileExecutor());
     }
 
     public Position getHead() {
@@ -333,6 +345,14 @@ public final class Ledger {
         return sharedRows;
     }
 
+    /**
+     * Copies {@code view} to a temporary file, in one scan, so that it needs no pin and is never revoked. It can then be compared
+     * and planned, but is no longer the target of a catch-up.
+     */
+    public void detachView(SliceView view) {
+        view.detach(createSpillBuffer());
+    }
+
     public PlanBuilder createPlanBuilder() {
         return new PlanBuilder(directory, options, getSchema(), getImages());
     }
@@ -344,13 +364,16 @@ public final class Ledger {
      */
     public Comparison startComparison(
             SliceView view, InventoryQuery firstQuery, boolean sharesScans, DifferenceSink sink) {
-        SliceHasher hasher = new SliceHasher(view, window, sharesScans ? this::joinSharedScan : Optional::empty);
+        SliceHasher hasher = new SliceHasher(
+                view, window, sharesScans && !view.isDetached() ? this::joinSharedScan : Optional::empty);
         return new Comparison(hasher, firstQuery, sink, createSpillBuffer());
     }
 
     private Optional<SharedScan> joinSharedScan() {
-        return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(
-                new SharedScan(getHead().horizon(), options.nanoClock().getAsLong(), options.comparisonHeapBytes()))));
+        return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(new SharedScan(
+                getHead().horizon(),
+                options.nanoClock().getAsLong(),
+                Math.min(options.comparisonHeapBytes(), options.memoryBytes() / 2)))));
     }
 
     /** Compares {@code view} with rows that this process can read. */
@@ -364,7 +387,7 @@ public final class Ledger {
         }
     }
 
-    private SpillBuffer createSpillBuffer() {
+    SpillBuffer createSpillBuffer() {
         return new SpillBuffer(directory, options.planHeapBytes());
     }
 
@@ -372,6 +395,16 @@ public final class Ledger {
         try (PlanBuilder builder = createPlanBuilder()) {
             changes.writeDifference(sharedRows, builder);
             return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());
+        }
+    }
+
+    /** Estimates, at a small fraction of its cost, whether a catch-up from {@code from} takes only tens of milliseconds. */
+    public boolean isSmallCatchUp(String officeId, Position from) {
+        long maxRowCount = SMALL_CATCH_UP_GROUP_COUNT * options.groupRowCount();
+        try (SliceView view = openView(officeId)) {
+            // A scan also visits the unchanged neighbors of each changed row.
+            return view.estimateRowCount(from.horizon(), 4 * maxRowCount) <= 4 * maxRowCount
+                    && !createHistory(view, from.horizon()).exceedsRowCount(maxRowCount);
         }
     }
 
@@ -400,7 +433,12 @@ public final class Ledger {
     public boolean writeCatchUp(
             SliceView view, long fromHorizon, BitSet skippedTables, boolean resendRegained, DifferenceSink sink) {
         awaitLog();
-        return new CatchUp(view, fromHorizon, skippedTables, sink).writeDifference(log, resendRegained);
+        return new CatchUp(view, createHistory(view, fromHorizon), sink).writeDifference(skippedTables, resendRegained);
+    }
+
+    private OfficeHistory createHistory(SliceView view, long fromHorizon) {
+        return new OfficeHistory(
+                log, view.getSlot(), fromHorizon, view.getPosition().horizon());
     }
 
     /** As {@link #writeCatchUp}, but also from the last positions before a rebuild, and without a scan from a recent one. */

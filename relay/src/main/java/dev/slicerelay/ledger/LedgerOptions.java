@@ -15,7 +15,8 @@ import java.util.random.RandomGenerator;
  * @param groupRowCount the typical size of a row group; a power of two
  * @param planHeapBytes the size beyond which a plan goes to a temporary file
  * @param comparisonHeapBytes the limit for a shared scan, and for the difference between two stores
- * @param fileExecutor writes the membership log
+ * @param memoryBytes the budget for batches, pins, plans and shared scans together
+ * @param fileExecutor writes the membership log; with two threads, batches are recorded while a segment is synced
  */
 public record LedgerOptions(
         Duration windowRetention,
@@ -24,6 +25,7 @@ public record LedgerOptions(
         int groupRowCount,
         int planHeapBytes,
         long comparisonHeapBytes,
+        long memoryBytes,
         Executor fileExecutor,
         RandomGenerator random,
         LongSupplier nanoClock) {
@@ -35,6 +37,7 @@ public record LedgerOptions(
                 ChunkCodec.MAX_ROW_COUNT,
                 128 << 10,
                 Runtime.getRuntime().maxMemory() / 8,
+                Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30),
                 fileExecutor,
                 new SecureRandom(),
                 System::nanoTime);

@@ -92,7 +92,7 @@ record RebuildDifference(
     /** The keys of one table that are in the plan or need no operation: by row id if they are in the view. */
     private record WrittenKeys(RoaringBitmap rows, Set<ByteBuffer> absentKeys) {
         void writeKey(SliceView view, int table, byte[] key, boolean wasInSlice, DifferenceSink sink) {
-            int row = view.findRow(table, key);
+            int row = view.findRows(table, List.of(key))[0];
             if (row == Slices.NOT_FOUND) {
                 absentKeys.add(ByteBuffer.wrap(key));
                 if (wasInSlice) {

@@ -6,22 +6,18 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
-import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes rows of one table in groups, which overlaps their cache misses in the image log. Not thread-safe. */
+/** Hashes rows of one table. Not thread-safe. */
 final class RowHasher implements Slices.RowConsumer {
     private final RowImages images;
     private final Table table;
     private final HashConsumer consumer;
     private final @Nullable Consumer<byte[]> keyConsumer;
     private final RowReader reader;
-    private final IntArrayList rows = new IntArrayList();
-    private final LongArrayList addresses = new LongArrayList();
+    private final ImagePrefetcher prefetcher;
 
     /** Receives a row id, the row's bucket at {@link InventoryQuery#MAX_DEPTH}, and its hash. */
     @FunctionalInterface
@@ -40,31 +36,25 @@ final class RowHasher implements Slices.RowConsumer {
         this.consumer = consumer;
         this.keyConsumer = keyConsumer;
         reader = new RowReader(table.columns());
+        prefetcher = new ImagePrefetcher(images, this::hashRow);
     }
 
     @Override
     public void accept(int row, long address) {
-        rows.add(row);
-        addresses.add(address);
-        if (rows.size() == Prefetcher.GROUP_SIZE) {
-            flushRows();
-        }
+        prefetcher.accept(row, address);
     }
 
     /** Passes the remaining rows to the consumer. */
     void flushRows() {
-        images.prefetchImages(addresses.toLongArray());
-        for (int index = 0; index < rows.size(); index++) {
-            reader.wrap(images.readImage(addresses.getLong(index)));
-            consumer.accept(
-                    rows.getInt(index),
-                    InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH),
-                    reader.computeHash());
-            if (keyConsumer != null) {
-                keyConsumer.accept(RowWriter.encodeKey(table, reader));
-            }
+        prefetcher.flushRows();
+    }
+
+    private void hashRow(int row, long address) {
+        reader.wrap(images.readImage(address));
+        consumer.accept(
+                row, InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH), reader.computeHash());
+        if (keyConsumer != null) {
+            keyConsumer.accept(RowWriter.encodeKey(table, reader));
         }
-        rows.clear();
-        addresses.clear();
     }
 }

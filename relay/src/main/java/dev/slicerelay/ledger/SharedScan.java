@@ -36,6 +36,10 @@ final class SharedScan {
         return startHorizon;
     }
 
+    long getByteCount() {
+        return byteCount.get();
+    }
+
     long getStartNanos() {
         return startNanos;
     }

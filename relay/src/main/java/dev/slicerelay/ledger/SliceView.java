@@ -1,6 +1,7 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.RowImages;
@@ -9,9 +10,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -20,10 +23,16 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>Each read takes the store's read lock briefly, and first copies the old state of the rows that later batches changed
  * for this office into an overlay. A row's state at the horizon is its overlay entry, or else its current state. The
  * writer pays nothing for a view, and the overlay grows only with this office's changes while the view is open.
+ *
+ * <p>An owner that waits for another process must {@link #suspend} the view, which may then be revoked, or else {@link
+ * Ledger#detachView detach} it.
  */
 public final class SliceView implements AutoCloseable {
     /** The number of row ids that are read under one lock. It is also the size of a bitmap container. */
     static final int RANGE_ROW_COUNT = 1 << 16;
+
+    /** The number of row ids in each range from which {@link #estimateRowCount} extrapolates. */
+    private static final int SAMPLE_ROW_COUNT = 1024;
 
     private final Slices slices;
     private final Schema schema;
@@ -32,7 +41,12 @@ public final class SliceView implements AutoCloseable {
     private final BatchWindow.Pin pin;
     private final int slot;
     private final Int2ObjectOpenHashMap<Overlay> overlays = new Int2ObjectOpenHashMap<>();
-    private Batch lastOverlaidBatch;
+
+    /** Null while there are no overlays. */
+    private @Nullable Batch lastOverlaidBatch;
+
+    /** Replaces the pin and the store in a detached view. */
+    private @Nullable SliceSnapshot snapshot;
 
     private record Overlay(RoaringBitmap rows, Int2LongOpenHashMap addresses) {}
 
@@ -53,11 +67,10 @@ public final class SliceView implements AutoCloseable {
         this.readLock = readLock;
         this.pin = pin;
         this.slot = slot;
-        lastOverlaidBatch = pin.getBatch();
     }
 
     public Position getPosition() {
-        return pin.getBatch().getPosition();
+        return pin.getPosition();
     }
 
     public int getSlot() {
@@ -76,8 +89,42 @@ public final class SliceView implements AutoCloseable {
         return pin;
     }
 
+    /** Frees the view's memory and allows its revocation. The caller must not read it until {@link #tryResume} succeeds. */
+    public void suspend() {
+        overlays.clear();
+        lastOverlaidBatch = null;
+        if (snapshot != null) {
+            snapshot.clearCache();
+        }
+        pin.suspend();
+    }
+
+    /** Ends a suspension, or returns false if the view was revoked. The addresses that it gave are then invalid too. */
+    public boolean tryResume() {
+        return isDetached() || pin.tryResume();
+    }
+
+    /** Implements {@link Ledger#detachView}, and takes ownership of {@code storage}. */
+    void detach(SpillBuffer storage) {
+        SliceSnapshot copy = new SliceSnapshot(storage, pin.retainImages());
+        try {
+            copy.copyRows(this);
+        } finally {
+            snapshot = copy;
+        }
+        pin.close();
+        suspend();
+    }
+
+    boolean isDetached() {
+        return snapshot != null;
+    }
+
     /** Returns the number of ranges of row ids in which the slice may have rows of {@code table}. */
     int countRanges(int table) {
+        if (snapshot != null) {
+            return snapshot.countRanges(table);
+        }
         return slot == Slices.NOT_FOUND ? 0 : readStore(() -> Math.ceilDiv(slices.getRowLimit(table), RANGE_ROW_COUNT));
     }
 
@@ -89,8 +136,34 @@ public final class SliceView implements AutoCloseable {
         }
     }
 
+    /** Estimates how many rows {@link #scanRows} visits in all tables. It stops counting beyond {@code maxRowCount}. */
+    long estimateRowCount(long changedAfter, long maxRowCount) {
+        long rowCount = 0;
+        for (int table = 0; table < schema.tables().size(); table++) {
+            int rangeCount = countRanges(table);
+            for (int range = 0; range < rangeCount && rowCount <= maxRowCount; range++) {
+                rowCount += estimateRangeRowCount(table, range * RANGE_ROW_COUNT, changedAfter);
+            }
+        }
+        return rowCount;
+    }
+
+    private int estimateRangeRowCount(int table, int fromRow, long changedAfter) {
+        return readStore(() -> {
+            int[] sampledCount = {0};
+            slices.scanRows(
+                    table, fromRow, fromRow + SAMPLE_ROW_COUNT, slot, changedAfter, (_, _) -> sampledCount[0]++);
+            return sampledCount[0]
+                    * Math.ceilDiv(Math.min(RANGE_ROW_COUNT, slices.getRowLimit(table) - fromRow), SAMPLE_ROW_COUNT);
+        });
+    }
+
     /** As {@link #scanRows}, for the range that starts at {@code fromRow}. */
     void scanRange(int table, int fromRow, long changedAfter, Slices.RowConsumer consumer) {
+        if (snapshot != null) {
+            snapshot.scanRange(table, fromRow, consumer);
+            return;
+        }
         Overlay overlay = getOverlay(table);
         IntArrayList rows = new IntArrayList();
         LongArrayList addresses = new LongArrayList();
@@ -141,17 +214,25 @@ public final class SliceView implements AutoCloseable {
         });
     }
 
-    /** Returns the row id of {@code key} if the row is in the slice, otherwise {@link Slices#NOT_FOUND}. */
-    int findRow(int table, byte[] key) {
-        return readStore(() -> {
-            int row = slices.findRow(table, key);
-            boolean inSlice = row != Slices.NOT_FOUND && findAddress(table, getOverlay(table), row) != RowImages.ABSENT;
-            return inSlice ? row : Slices.NOT_FOUND;
-        });
+    /** Returns the row id of each of {@code keys}, or {@link Slices#NOT_FOUND} for one outside the slice. */
+    int[] findRows(int table, List<byte[]> keys) {
+        Overlay overlay = getOverlay(table);
+        return readStore(() -> keys.stream()
+                .mapToInt(key -> slices.findRow(table, key))
+                .map(row -> row == Slices.NOT_FOUND || findAddress(table, overlay, row) == RowImages.ABSENT
+                        ? Slices.NOT_FOUND
+                        : row)
+                .toArray());
     }
 
     /** Returns the address of each of {@code rows}, or {@link RowImages#ABSENT} for one outside the slice. */
     long[] findAddresses(int table, int... rows) {
+        SliceSnapshot copy = snapshot;
+        if (copy != null) {
+            return Arrays.stream(rows)
+                    .mapToLong(row -> copy.findAddress(table, row))
+                    .toArray();
+        }
         Overlay overlay = getOverlay(table);
         return readStore(() -> Arrays.stream(rows)
                 .mapToLong(row -> findAddress(table, overlay, row))
@@ -175,6 +256,9 @@ public final class SliceView implements AutoCloseable {
     @Override
     public void close() {
         pin.close();
+        try (SliceSnapshot _ = snapshot) {
+            snapshot = null;
+        }
     }
 
     private <T> T readStore(Supplier<T> read) {
@@ -194,7 +278,8 @@ public final class SliceView implements AutoCloseable {
     }
 
     private void updateOverlays() {
-        for (Batch batch = lastOverlaidBatch.getNext(); batch != null; batch = batch.getNext()) {
+        Batch start = lastOverlaidBatch == null ? pin.getBatch() : lastOverlaidBatch;
+        for (Batch batch = start.getNext(); batch != null; batch = batch.getNext()) {
             batch.getChanges().scanChanges(slot, (table, row, oldAddress, _) -> {
                 Overlay overlay = getOverlay(table);
                 if (overlay.rows().checkedAdd(row) && oldAddress != RowImages.ABSENT) {

@@ -96,14 +96,8 @@ final class LocalOperations implements RelayOperations {
         Schema schema = contents.ledger().getSchema();
         int tableIndex = schema.resolveTable(table);
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
-        RowExplanation explanation;
-        contents.readLock().lock();
-        try {
-            explanation =
-                    contents.mirror().explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey);
-        } finally {
-            contents.readLock().unlock();
-        }
+        RowExplanation explanation = contents.mirror()
+                .explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, contents.readLock());
         try {
             return new RowStatusReader(source, contents.ledger(), officeId, tableIndex)
                     .readStatus(encodedKey, explanation);

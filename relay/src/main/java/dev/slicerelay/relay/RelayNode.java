@@ -92,7 +92,7 @@ public final class RelayNode implements AutoCloseable {
         Replica replica = addResource(new Replica(
                 options.dataDirectory(),
                 hub,
-                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 1)),
+                LedgerOptions.createDefault(options.logRetention(), createExecutor("ledger", 2)),
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
         resources.add(replica::writeCheckpoint);
@@ -169,6 +169,7 @@ public final class RelayNode implements AutoCloseable {
                 new SecureRandom(),
                 createExecutor("live", liveThreadCount),
                 createExecutor("large-live", liveThreadCount),
+                createExecutor("catch-up", backgroundThreadCount),
                 createExecutor("planning", backgroundThreadCount),
                 createExecutor("bulk", backgroundThreadCount),
                 createExecutor("audit", 2));

@@ -25,25 +25,27 @@ final class SourceVerifier {
             throws SQLException {
         // The earlier view keeps the pinned horizon in the ledger's window.
         try (SliceView earlier = contents.ledger().openView(officeId)) {
-            return PinnedHorizon.runPinned(
-                    source, pinned -> compareAtHorizon(pinned, contents, officeId, earlier.getSlot()));
+            earlier.suspend();
+            return PinnedHorizon.runPinned(source, pinned -> compareAtHorizon(pinned, contents, officeId, earlier));
         }
     }
 
     private static DifferenceReport compareAtHorizon(
-            PinnedHorizon pinned, Replica.Contents contents, String officeId, int slot) throws SQLException {
+            PinnedHorizon pinned, Replica.Contents contents, String officeId, SliceView earlier) throws SQLException {
         Ledger ledger = contents.ledger();
         if (pinned.getDefinition().id() != contents.mirror().getDefinition().id()) {
             throw new IllegalStateException("the rules or the schema changed during the verification; retry");
         }
-        SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
         awaitHorizon(ledger, pinned.getPosition().horizon());
-        try (SliceView later = ledger.openView(officeId);
-                SliceView view = ledger.findView(pinned.getPosition().horizon(), slot)) {
-            if (view == null || later.getSlot() != slot) {
+        int slot = earlier.getSlot();
+        try (SliceView view = ledger.findView(pinned.getPosition().horizon(), slot)) {
+            earlier.close();
+            if (view == null || contents.mirror().findOfficeSlot(officeId) != slot) {
                 throw new IllegalStateException("a table was copied again, or office " + officeId
                         + " was created or deleted, during the verification; retry");
             }
+            ledger.detachView(view);
+            SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
             DifferenceReport report = new DifferenceReport(view);
             ledger.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
             return report;

@@ -37,10 +37,9 @@ final class Checkpointer implements AutoCloseable {
     private @Nullable Thread thread;
     private @Nullable PageSnapshot snapshot;
 
-    // The checkpoint thread owns the next three fields while it runs.
+    // The checkpoint thread owns the next two fields while it runs.
     private PageTable pageTable = new PageTable(List.of());
     private Map<Path, Integer> syncedLogFiles = Map.of();
-    private boolean hasUnsavedPages;
 
     /** The log files of the last checkpoint and of the running one. */
     private volatile Set<Path> neededLogFiles = Set.of();
@@ -65,9 +64,9 @@ final class Checkpointer implements AutoCloseable {
         manifest.writeVarint(FORMAT_VERSION);
         manifest.writeBytes(state);
         memory.getScalars().forEach(scalar -> manifest.writeSigned(scalar.get()));
-        PageSnapshot pages = new PageSnapshot(memory.getArrays(), hasUnsavedPages ? snapshot : null);
+        PageSnapshot pages = new PageSnapshot(
+                memory.getArrays(), snapshot, Runtime.getRuntime().maxMemory() / 8);
         snapshot = pages;
-        hasUnsavedPages = true;
         neededLogFiles = Stream.concat(syncedLogFiles.keySet().stream(), logFiles.keySet().stream())
                 .collect(Collectors.toSet());
         return CompletableFuture.supplyAsync(
@@ -76,13 +75,21 @@ final class Checkpointer implements AutoCloseable {
                         writeCheckpoint(manifest, pages, logFiles);
                         return position;
                     } catch (IOException e) {
-                        throw new UncheckedIOException("cannot write a checkpoint in " + directory, e);
+                        throw new UncheckedIOException(
+                                "cannot write a checkpoint in " + directory + ": " + e.getMessage(), e);
                     } finally {
                         pages.cancel();
                         neededLogFiles = syncedLogFiles.keySet();
                     }
                 },
                 task -> thread = Thread.ofPlatform().name("checkpoint").daemon().start(task));
+    }
+
+    /** See {@link PageSnapshot#compactCopies}. */
+    void compactCopies() {
+        if (snapshot != null) {
+            snapshot.compactCopies();
+        }
     }
 
     private void writeCheckpoint(ByteWriter manifest, PageSnapshot pages, Map<Path, Integer> logFiles)
@@ -106,7 +113,7 @@ final class Checkpointer implements AutoCloseable {
         FileOperations.syncFile(directory);
         pageTable = newTable;
         syncedLogFiles = logFiles;
-        hasUnsavedPages = false;
+        pages.markCommitted();
     }
 
     private void requireSize(Path file, long byteCount) {

@@ -2,6 +2,7 @@ package dev.slicerelay.store;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A copy-on-write snapshot of the modified pages. The writer thread creates it and continues; before it first changes a
- * page that the checkpoint thread has not yet taken, it queues a copy. It waits only while that bounded queue is full.
+ * page that the checkpoint thread has not yet taken, it queues a copy.
+ *
+ * <p>The writer never waits for the disk. If copies accumulate, it reduces them to {@link PageDelta deltas} after each batch,
+ * which take a few bytes for each changed value. If even those exceed the memory limit, the checkpoint fails.
  */
 final class PageSnapshot {
-    private static final long MAX_COPIES =
-            Math.min(Runtime.getRuntime().maxMemory() / 8, 256L << 20) / PagedArray.PAGE_BYTES;
+    private static final long MAX_UNCOMPACTED_BYTES = 64 << 20;
+    private static final long DELTA_OVERHEAD_BYTES = 40;
     private static final int MAX_RUN_BYTES = 256 << 10;
 
     private record PageCopy(int array, int page, byte[] bytes) {}
@@ -30,49 +34,98 @@ final class PageSnapshot {
     private final boolean[][] includedPages;
     private final boolean[][] pendingPages;
     private final Deque<PageCopy> copies = new ArrayDeque<>();
+
+    /** By array and page, what turns a pending page into its version in this snapshot. */
+    private final List<Int2ObjectOpenHashMap<byte[]>> deltas;
+
+    /** By array, the pages that changed after this snapshot, but whose dirty flags it has cleared. */
+    private final List<BitSet> rewatchedPages;
+
+    private final long maxByteCount;
+    private long deltaBytes;
+
+    /** The number of copies that were queued since the last {@link #compactCopies}. */
+    private int newCopyCount;
+
     private int nextArray;
     private int nextPage;
-    private boolean isCancelled;
+    private @Nullable String cancellationReason;
+    private volatile boolean isCommitted;
 
-    /** Takes the modified pages and those of {@code failed}, the previous snapshot if its checkpoint did not commit. */
-    PageSnapshot(List<PagedArray> arrays, @Nullable PageSnapshot failed) {
+    /** Takes the pages that were modified since {@code previous}, and also its pages if its checkpoint did not commit. */
+    PageSnapshot(List<PagedArray> arrays, @Nullable PageSnapshot previous, long maxByteCount) {
         this.arrays = arrays;
+        this.maxByteCount = maxByteCount;
+        deltas = arrays.stream().map(_ -> new Int2ObjectOpenHashMap<byte[]>(0)).toList();
+        rewatchedPages = arrays.stream().map(_ -> new BitSet()).toList();
         includedPages = new boolean[arrays.size()][];
         Arrays.setAll(includedPages, array -> arrays.get(array).takeDirtyPages(page -> preservePage(array, page)));
-        for (int array = 0; failed != null && array < includedPages.length; array++) {
-            for (int page = 0; page < failed.includedPages[array].length; page++) {
-                includedPages[array][page] |= failed.includedPages[array][page];
+        for (int array = 0; previous != null && array < includedPages.length; array++) {
+            for (int page = 0; page < previous.includedPages[array].length; page++) {
+                includedPages[array][page] |= previous.isCommitted
+                        ? previous.rewatchedPages.get(array).get(page)
+                        : previous.includedPages[array][page];
             }
         }
         pendingPages = Arrays.stream(includedPages).map(boolean[]::clone).toArray(boolean[][]::new);
     }
 
+    void markCommitted() {
+        isCommitted = true;
+    }
+
     private synchronized void preservePage(int array, int page) {
-        while (!isCancelled && page < pendingPages[array].length && pendingPages[array][page]) {
-            if (copies.size() < MAX_COPIES) {
-                copies.add(copyPage(array, page));
-                return;
-            }
-            try {
-                wait();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                cancel();
+        if (cancellationReason == null && page < pendingPages[array].length && pendingPages[array][page]) {
+            copies.add(copyPage(array, page));
+            newCopyCount++;
+            if (getCopyBytes() + deltaBytes > maxByteCount) {
+                cancel("the store changed faster than the disk could save it, by more than " + maxByteCount + " bytes");
             }
         }
+    }
+
+    private long getCopyBytes() {
+        return (long) copies.size() * PagedArray.PAGE_BYTES;
+    }
+
+    /** Replaces the excess of the new copies with deltas. No thread may write to the arrays meanwhile. */
+    synchronized void compactCopies() {
+        long maxCopyBytes = Math.min(MAX_UNCOMPACTED_BYTES, maxByteCount / 4);
+        for (int remaining = Math.min(newCopyCount, copies.size());
+                remaining > 0 && getCopyBytes() > maxCopyBytes;
+                remaining--) {
+            PageCopy copy = copies.removeLast();
+            byte[] delta = PageDelta.computeDelta(
+                    copy.bytes(), arrays.get(copy.array()).getPage(copy.page()));
+            if (delta.length > PagedArray.PAGE_BYTES / 2) {
+                copies.addFirst(copy);
+            } else {
+                deltas.get(copy.array()).put(copy.page(), delta);
+                deltaBytes += DELTA_OVERHEAD_BYTES + delta.length;
+                pendingPages[copy.array()][copy.page()] = true;
+                rewatchedPages.get(copy.array()).set(copy.page());
+                arrays.get(copy.array()).clearDirtyFlag(copy.page());
+            }
+        }
+        newCopyCount = 0;
     }
 
     private PageCopy copyPage(int array, int page) {
         pendingPages[array][page] = false;
-        return new PageCopy(array, page, arrays.get(array).getPage(page).toArray(ValueLayout.JAVA_BYTE));
+        byte[] bytes = arrays.get(array).getPage(page).toArray(ValueLayout.JAVA_BYTE);
+        byte[] delta = deltas.get(array).remove(page);
+        if (delta != null) {
+            deltaBytes -= DELTA_OVERHEAD_BYTES + delta.length;
+            PageDelta.applyDelta(delta, bytes);
+        }
+        return new PageCopy(array, page, bytes);
     }
 
     private synchronized @Nullable PageCopy takePage() throws IOException {
-        if (isCancelled) {
-            throw new IOException("the checkpoint was cancelled");
+        if (cancellationReason != null) {
+            throw new IOException(cancellationReason);
         }
         if (!copies.isEmpty()) {
-            notifyAll();
             return copies.remove();
         }
         while (nextArray < pendingPages.length) {
@@ -87,10 +140,17 @@ final class PageSnapshot {
     }
 
     /** Stops preserving pages, and makes an unfinished {@link #writePages} fail. */
-    synchronized void cancel() {
-        isCancelled = true;
+    void cancel() {
+        cancel("the checkpoint was cancelled");
+    }
+
+    private synchronized void cancel(String reason) {
+        cancellationReason = reason;
         copies.clear();
-        notifyAll();
+        for (Int2ObjectOpenHashMap<byte[]> arrayDeltas : deltas) {
+            arrayDeltas.clear();
+            arrayDeltas.trim();
+        }
     }
 
     /** Durably writes the pages to frames that {@code previous} does not use, and returns the table of all pages. */

@@ -188,6 +188,11 @@ public final class PagedArray {
         return result;
     }
 
+    /** Makes the page's next write call the listener of {@link #takeDirtyPages} again, which no longer reports its earlier writes. */
+    void clearDirtyFlag(int page) {
+        dirtyFlags[page >> FLAG_BLOCK_SHIFT][page & (FLAG_BLOCK_LENGTH - 1)] = false;
+    }
+
     private void markDirty(int page) {
         boolean[][] flags = dirtyFlags;
         if (page >> FLAG_BLOCK_SHIFT >= flags.length

@@ -152,6 +152,7 @@ public final class Storage implements AutoCloseable {
         });
         log.flushBuffer();
         log.closeLoadAppenders();
+        checkpointer.compactCopies();
         position = newPosition;
     }
 

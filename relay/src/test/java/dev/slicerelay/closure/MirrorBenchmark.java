@@ -30,12 +30,14 @@ public final class MirrorBenchmark {
     private final SyntheticFinvale data;
     private final Mirror mirror;
     private final SplittableRandom random = new SplittableRandom(1);
+    private final MixedWorkload workload;
     private @Nullable Ledger ledger;
     private long version;
 
     private MirrorBenchmark(SyntheticFinvale data, Mirror mirror) {
         this.data = data;
         this.mirror = mirror;
+        workload = new MixedWorkload(data, mirror, random);
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -78,12 +80,13 @@ public final class MirrorBenchmark {
                         4096,
                         0,
                         0,
+                        1 << 30,
                         Executors.newSingleThreadExecutor(
                                 Thread.ofPlatform().daemon().factory()),
                         random.split(),
                         System::nanoTime));
         for (int run = 0; run < 3; run++) {
-            measurePhase("mixed changes", () -> runBatches(250, this::writeMixedChange));
+            measurePhase("mixed changes", () -> runBatches(250, workload::writeChange));
         }
         for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
             data.moveList(mirror, list, true);
@@ -94,7 +97,7 @@ public final class MirrorBenchmark {
             awaitLog();
         }
         measurePhase("move 10,000 customers", this::moveCustomers);
-        measurePhase("children of one product", () -> runBatches(500, () -> insertOrderLine(0)));
+        measurePhase("children of one product", () -> runBatches(500, () -> workload.insertOrderLine(0)));
         measurePhase(
                 "empty batches",
                 () -> LongStream.range(0, 100_000).map(_ -> 1 + commitBatch()).sum());
@@ -109,7 +112,7 @@ public final class MirrorBenchmark {
         long maxBatchNanos = 0;
         while (!checkpoint.isDone()) {
             long batchStartNanos = System.nanoTime();
-            IntStream.range(0, 120).forEach(_ -> writeMixedChange());
+            IntStream.range(0, 120).forEach(_ -> workload.writeChange());
             commitBatch();
             maxBatchNanos = Math.max(maxBatchNanos, System.nanoTime() - batchStartNanos);
             LockSupport.parkNanos(10_000_000);
@@ -129,32 +132,6 @@ public final class MirrorBenchmark {
             commitBatch();
         }
         return (long) batchCount * BATCH_SIZE;
-    }
-
-    private void writeMixedChange() {
-        int choice = random.nextInt(100);
-        if (choice < 40) {
-            insertOrderLine(chooseZipfId(Entity.PRODUCT));
-        } else if (choice < 45) {
-            mirror.deleteRow(
-                    Entity.INVOICE_LINE.ordinal(),
-                    SyntheticFinvale.encodeKey(random.nextLong(data.getRowCount(Entity.INVOICE_LINE))));
-        } else {
-            Entity entity = choice < 80 ? Entity.SALES_ORDER : choice < 98 ? Entity.PRICE : Entity.PRODUCT;
-            mirror.upsertRow(entity.ordinal(), data.createRow(entity, chooseZipfId(entity), ++version));
-        }
-    }
-
-    private void insertOrderLine(long product) {
-        long id = data.getRowCount(Entity.ORDER_LINE) + ++version;
-        mirror.upsertRow(
-                Entity.ORDER_LINE.ordinal(),
-                SyntheticFinvale.encodeRow(id, 0, chooseZipfId(Entity.SALES_ORDER), product));
-    }
-
-    private long chooseZipfId(Entity entity) {
-        long rowCount = data.getRowCount(entity);
-        return ((long) Math.pow((double) rowCount, random.nextDouble())) * 2_654_435_761L % rowCount;
     }
 
     private long moveCustomers() {

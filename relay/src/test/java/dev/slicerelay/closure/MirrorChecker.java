@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
 /** Checks each commit of a mirror against {@link ReferenceEvaluator}, and that unreleased change sets stay valid. */
@@ -134,7 +135,8 @@ final class MirrorChecker {
                     .skip(mirror.getPosition().horizon() * (slot + 1) % rows.size())
                     .limit(2)
                     .forEach(key -> {
-                        RowExplanation explanation = mirror.explainRow(slot, key.table(), key.getKey());
+                        RowExplanation explanation =
+                                mirror.explainRow(slot, key.table(), key.getKey(), new ReentrantLock());
                         assertThat(explanation.inSlice()).isEqualTo(expected.contains(key));
                         assertThat(explanation.lines().getLast())
                                 .containsPattern(explanation.inSlice() ? "names the office|all offices" : "^no row");

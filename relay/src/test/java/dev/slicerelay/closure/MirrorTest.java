@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,7 +59,7 @@ class MirrorTest {
         upsertRow(Entity.ADDRESS, 8, 7);
         commitNext(mirror);
         int slot = mirror.findOfficeSlot("1");
-        assertThat(mirror.explainRow(slot, Entity.KIND.ordinal(), encodeKey(2)))
+        assertThat(mirror.explainRow(slot, Entity.KIND.ordinal(), encodeKey(2), new ReentrantLock()))
                 .isEqualTo(
                         new RowExplanation(
                                 true,
@@ -69,14 +70,14 @@ class MirrorTest {
                                         "price (5) is selected by the rule on line 4: it references price_list (4) through price_price_list",
                                         "price_list (4) is selected by the rule on line 3: it is referenced by assignment (6) through assignment_price_list",
                                         "assignment (6) is selected by the rule on line 2: its column branch_id names the office")));
-        assertThat(mirror.explainRow(slot, Entity.ADDRESS.ordinal(), encodeKey(8)))
+        assertThat(mirror.explainRow(slot, Entity.ADDRESS.ordinal(), encodeKey(8), new ReentrantLock()))
                 .isEqualTo(new RowExplanation(
                         false,
                         List.of(
                                 "address (8) is not selected by the rule on line 6: its parent customer (7) is not selected",
                                 "customer (7) is not selected by the rule on line 5: its column branch_id is 0",
                                 "no row in the office's slice references address (8)")));
-        assertThat(mirror.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0)))
+        assertThat(mirror.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0), new ReentrantLock()))
                 .isEqualTo(new RowExplanation(false, List.of("family (0) does not exist at the source")));
     }
 
@@ -115,7 +116,7 @@ class MirrorTest {
         upsertRow(Entity.ASSIGNMENT, 0, 0, 0);
         commitNext(mirror);
         assertThat(countRows(Entity.KIND, 0)).isEqualTo(length);
-        assertThat(mirror.explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1))
+        assertThat(mirror.explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1), new ReentrantLock())
                         .lines())
                 .hasSize(length + 4);
         mirror.deleteRow(Entity.PRICE.ordinal(), encodeKey(0));

@@ -19,9 +19,9 @@ import java.util.stream.LongStream;
  * Generates rows in the proportions of the Finvale workload, without a database. Every table has the columns id, version,
  * description, and then its references. A row is a function of its table and id.
  */
-final class SyntheticFinvale {
+public final class SyntheticFinvale {
     /** A table, with its row count in a database of 400 million rows and the tables that it references. */
-    enum Entity {
+    public enum Entity {
         BRANCH(0),
         CURRENCY(100_000),
         FAMILY(2_000),
@@ -51,10 +51,10 @@ final class SyntheticFinvale {
     }
 
     /** The first lists are the large ones. Each is assigned to the first {@link #LOSING_OFFICES} offices. */
-    static final int LARGE_LISTS = 8;
+    public static final int LARGE_LISTS = 8;
 
-    static final int LOSING_OFFICES = 40;
-    static final int GAINING_OFFICES = 200;
+    public static final int LOSING_OFFICES = 40;
+    public static final int GAINING_OFFICES = 200;
     private static final KeyShape KEYS = KeyShape.valueOf(System.getProperty("benchmark.keys", "INTEGER"));
     private static final int FIRST_REFERENCE = KEYS.getColumnCount() + 2;
     private static final List<List<Entity>> PARENTS = Arrays.stream(Entity.values())
@@ -64,7 +64,7 @@ final class SyntheticFinvale {
     private final long[] rowCounts;
     private final long largeListSize;
 
-    SyntheticFinvale(long totalRows, int officeCount) {
+    public SyntheticFinvale(long totalRows, int officeCount) {
         rowCounts = Arrays.stream(Entity.values())
                 .mapToLong(entity -> Math.max(20, entity.fullRowCount * totalRows / 400_000_000))
                 .toArray();
@@ -74,7 +74,7 @@ final class SyntheticFinvale {
         rowCounts[Entity.ASSIGNMENT.ordinal()] = getRowCount(Entity.PRICE_LIST) * LOSING_OFFICES;
     }
 
-    static Definition createDefinition() {
+    public static Definition createDefinition() {
         List<Table> tables = new ArrayList<>();
         List<ForeignKey> keys = new ArrayList<>();
         List<Rule> rules = new ArrayList<>();
@@ -125,7 +125,7 @@ final class SyntheticFinvale {
     }
 
     /** Passes all rows to {@link Mirror#loadRows}, from several threads. */
-    void loadInto(Mirror mirror) {
+    public void loadInto(Mirror mirror) {
         for (Entity entity : Entity.values()) {
             long rowCount = getRowCount(entity);
             LongStream.range(0, Math.ceilDiv(rowCount, 2000))
@@ -169,7 +169,7 @@ final class SyntheticFinvale {
         };
     }
 
-    static byte[] encodeRow(long id, long version, long... references) {
+    public static byte[] encodeRow(long id, long version, long... references) {
         RowWriter writer = new RowWriter(FIRST_REFERENCE + KEYS.getColumnCount() * references.length);
         KEYS.addValues(writer, id);
         writer.addLong(version);
@@ -180,14 +180,14 @@ final class SyntheticFinvale {
         return writer.finishRow();
     }
 
-    static byte[] encodeKey(long id) {
+    public static byte[] encodeKey(long id) {
         RowWriter writer = new RowWriter(KEYS.getColumnCount());
         KEYS.addValues(writer, id);
         return writer.finishRow();
     }
 
     /** Writes the move of a large list out of its first offices and into the next {@link #GAINING_OFFICES}, or back. */
-    void moveList(Mirror mirror, long list, boolean isForward) {
+    public void moveList(Mirror mirror, long list, boolean isForward) {
         for (int office = 0; office < LOSING_OFFICES + GAINING_OFFICES; office++) {
             long id = office < LOSING_OFFICES
                     ? list * LOSING_OFFICES + office

@@ -85,6 +85,7 @@ class MovePlanPropertyTest {
                     1 << random.nextInt(2, 11),
                     100,
                     1 << 28,
+                    1 << 30,
                     Runnable::run,
                     random.split(),
                     () -> nanos);

@@ -93,6 +93,7 @@ class PlanBuilderTest {
                     GROUP_ROW_COUNT,
                     1000,
                     0,
+                    1 << 30,
                     Runnable::run,
                     new SplittableRandom(1),
                     () -> 0);

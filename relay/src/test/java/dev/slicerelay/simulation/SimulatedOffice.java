@@ -43,6 +43,9 @@ final class SimulatedOffice implements OfficeSession.Listener {
     private long lastMessageNanos;
     private Position deliveryStart = Position.NONE;
 
+    /** The inspection of the last query, unless that was its first. */
+    private long advancedInspectionId;
+
     SimulatedOffice(
             Environment environment, ModelSource source, List<SimulatedRelay> relays, String id, Path spoolDirectory) {
         this.environment = environment;
@@ -179,6 +182,11 @@ final class SimulatedOffice implements OfficeSession.Listener {
                     begin.firstChunkIndex() == 0 && begin.expectedRowCount() > relay.ledgerOptions.planHeapBytes(),
                     CoveragePoint.SPILLED_PLAN);
         } else if (message instanceof Message.InventoryRequest request) {
+            boolean isFirstQuery = request.query().scopes().getFirst().splitBits() == 0;
+            environment.recordCoverageIf(
+                    isFirstQuery && request.inspectionId() == advancedInspectionId,
+                    CoveragePoint.COMPARISON_RESTARTED_AFTER_REVOCATION);
+            advancedInspectionId = isFirstQuery ? 0 : request.inspectionId();
             environment.recordCoverageIf(
                     request.query().scopes().stream().anyMatch(scope -> scope.depth() > 0),
                     CoveragePoint.INVENTORY_BUCKET_SPLIT);
@@ -214,7 +222,7 @@ final class SimulatedOffice implements OfficeSession.Listener {
                         !startsBeforeOpen && age.compareTo(relay.ledgerOptions.logRetention()) > 0
                                 ? CoveragePoint.RECONCILIATION_PAST_LOG_RETENTION
                                 : CoveragePoint.RECONCILIATION);
-            case CONNECTING, FOREIGN_HISTORY -> {}
+            case CONNECTING, FOREIGN_HISTORY, NEEDS_UPGRADE, DATABASE_UNAVAILABLE -> {}
         }
     }
 

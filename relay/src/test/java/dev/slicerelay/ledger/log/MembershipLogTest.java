@@ -1,4 +1,4 @@
-package dev.slicerelay.ledger;
+package dev.slicerelay.ledger.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +18,10 @@ class MembershipLogTest {
         Path otherFile = Files.writeString(directory.resolve("2024-01.log"), "accounts");
 
         new MembershipLog(
-                directory, 1, new Position(1, 9, 0), LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
+                directory,
+                1,
+                new Position(1, 9, 0),
+                new MembershipLog.Options(Duration.ofDays(1), 1 << 20, new SplittableRandom(1)));
 
         assertThat(segment).doesNotExist();
         assertThat(otherFile).hasContent("accounts");

@@ -1,55 +1,64 @@
-package dev.slicerelay.ledger;
+package dev.slicerelay.ledger.log;
 
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which keys entered and left which slices: a chain of segment files, and an open segment in memory.
+ * Which rows entered and left which slices: a chain of segment files, and an open segment in memory. An {@link
+ * OfficeHistory} reads it.
  *
  * <p>One thread appends, and this object's monitor guards the state. A lost or damaged segment only shortens the
  * log, which sends the offices behind it to reconciliation.
  */
-final class MembershipLog {
+public final class MembershipLog {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipLog.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("\\d{16,}-\\p{XDigit}{16}\\.log");
 
     private final Path directory;
     private final long storeId;
-    private final LedgerOptions options;
+    private final Options options;
     private final Deque<MembershipSegment> segments = new ArrayDeque<>();
     private final List<MembershipSegment.Gap> openGaps = new ArrayList<>();
-    private Map<BitSet, LogPartition> openPartitions = new LinkedHashMap<>();
+
+    /** The content of the sealed segments whose files are being written, by segment id. */
+    private final Map<Long, SegmentBuffer> unwrittenBuffers = new ConcurrentHashMap<>();
+
+    private SegmentBuffer openBuffer = new SegmentBuffer();
     private long openAfterHorizon;
-    private long openBytes;
     private long lastSegmentId;
     private Position position;
 
+    /**
+     * The limits of a log, and the source of its segment ids.
+     *
+     * @param retention how far back, by the source's clock, a history can start
+     */
+    public record Options(Duration retention, int segmentBytes, RandomGenerator random) {}
+
     /** Opens the segments that lead up to {@code position} without a break, and deletes every other segment. */
-    MembershipLog(Path directory, long storeId, Position position, LedgerOptions options) throws IOException {
+    public MembershipLog(Path directory, long storeId, Position position, Options options) throws IOException {
         this.directory = directory;
         this.storeId = storeId;
         this.position = position;
@@ -76,7 +85,7 @@ final class MembershipLog {
         }
     }
 
-    /** Starts the events of the batch that ends at {@code next}. */
+    /** Starts the entries of the batch that ends at {@code next}. */
     synchronized void beginBatch(Position next) {
         if (next.horizon() > position.horizon() + 1) {
             openGaps.add(new MembershipSegment.Gap(position.horizon(), next.horizon()));
@@ -84,31 +93,29 @@ final class MembershipLog {
         position = next;
     }
 
-    synchronized boolean hasPartition(BitSet recipients) {
-        return openPartitions.containsKey(recipients);
-    }
-
-    /** Appends an event. The caller must not modify {@code recipients} afterwards. */
-    synchronized void appendEvent(LogEvent event, BitSet recipients, long @Nullable [] subset) {
-        if (openBytes >= options.segmentBytes()) {
-            sealSegment(false);
+    /** Returns the buffer for the batch's next entries. If the open segment is full, it is written first. */
+    SegmentBuffer prepareBuffer() {
+        if (getOpenBuffer().getByteCount() >= options.segmentBytes()) {
+            sealOpenSegment(false).run();
         }
-        LogPartition partition = openPartitions.computeIfAbsent(recipients, LogPartition::new);
-        int oldSize = partition.getData().size();
-        partition.appendEvent(event, subset);
-        openBytes += (long) partition.getData().size()
-                - oldSize
-                + (oldSize == 0 ? 256 + 16L * partition.getSlots().length : 0);
+        return getOpenBuffer();
     }
 
-    /** Writes the open segment, so that the log can continue from a checkpoint at the current position. */
-    synchronized void flushSegment() {
-        if (position.horizon() > openAfterHorizon || openBytes > 0) {
-            sealSegment(true);
-        }
+    private synchronized SegmentBuffer getOpenBuffer() {
+        return openBuffer;
     }
 
-    synchronized boolean coversHorizon(long horizon) {
+    /**
+     * Ends the open segment, and returns the task that writes it while the log is in use. After that task, the log can
+     * continue from a checkpoint at the current position.
+     */
+    public synchronized Runnable sealSegment() {
+        return position.horizon() > openAfterHorizon || openBuffer.getByteCount() > 0
+                ? sealOpenSegment(true)
+                : () -> {};
+    }
+
+    private boolean coversHorizon(long horizon) {
         long startHorizon =
                 segments.isEmpty() ? openAfterHorizon : segments.getFirst().afterHorizon();
         return horizon >= startHorizon
@@ -117,62 +124,41 @@ final class MembershipLog {
     }
 
     /**
-     * Visits one office's events in (afterHorizon, lastHorizon] in horizon order.
+     * Visits one office's entries in (afterHorizon, lastHorizon], in no particular order.
      *
-     * @return false if the log does not have them all; some may have been visited
+     * @return false if {@code visitor} ended the scan, or the log does not have all entries
      */
-    boolean scanEvents(int slot, long afterHorizon, long lastHorizon, Consumer<LogEvent> consumer) {
+    boolean scanEntries(int slot, long afterHorizon, long lastHorizon, LogEntry.Visitor visitor) {
         List<MembershipSegment> sealedSegments;
-        List<LogPartition.Cursor> openCursors = new ArrayList<>();
+        SegmentBuffer lastBuffer;
         synchronized (this) {
-            if (!coversHorizon(afterHorizon)) {
+            if (slot == Slices.NOT_FOUND || !coversHorizon(afterHorizon)) {
                 return false;
             }
             sealedSegments = segments.stream()
                     .filter(segment -> segment.lastHorizon() > afterHorizon)
                     .toList();
-            for (LogPartition partition : openPartitions.values()) {
-                int rank = Arrays.binarySearch(partition.getSlots(), slot);
-                if (rank >= 0) {
-                    openCursors.add(new LogPartition.Cursor(
-                            partition.getData().toByteArray(), partition.getSlots().length, rank));
+            lastBuffer = openBuffer;
+        }
+        LogEntry.Visitor filter = (entry, source) ->
+                entry.horizon() <= afterHorizon || entry.horizon() > lastHorizon || visitor.visitEntry(entry, source);
+        Path file = directory;
+        try {
+            for (MembershipSegment segment : sealedSegments) {
+                file = segment.file();
+                SegmentBuffer buffer = unwrittenBuffers.get(segment.id());
+                if (!(buffer == null ? segment.scanEntries(slot, filter) : buffer.scanEntries(slot, filter))) {
+                    return false;
                 }
             }
-        }
-        for (MembershipSegment segment : sealedSegments) {
-            try {
-
-                mergeEvents(segment.openCursors(slot), afterHorizon, lastHorizon, consumer);
-            } catch (IOException e) {
-                LOG.warn(
-                        "Cannot read log segment {}, so an office is reconciled instead: {}",
-                        segment.file(),
-                        e.toString());
-                return false;
-            }
-        }
-        mergeEvents(openCursors, afterHorizon, lastHorizon, consumer);
-        return true;
-    }
-
-    private static void mergeEvents(
-            List<LogPartition.Cursor> cursors, long afterHorizon, long lastHorizon, Consumer<LogEvent> consumer) {
-        PriorityQueue<LogPartition.Cursor> queue = new PriorityQueue<>(
-                Comparator.comparingLong(cursor -> cursor.getEvent().horizon()));
-        cursors.stream().filter(LogPartition.Cursor::moveToNext).forEach(queue::add);
-        for (LogPartition.Cursor cursor = queue.poll();
-                cursor != null && cursor.getEvent().horizon() <= lastHorizon;
-                cursor = queue.poll()) {
-            if (cursor.getEvent().horizon() > afterHorizon) {
-                consumer.accept(cursor.getEvent());
-            }
-            if (cursor.moveToNext()) {
-                queue.add(cursor);
-            }
+            return lastBuffer.scanEntries(slot, filter);
+        } catch (IOException e) {
+            LOG.warn("Cannot read log segment {}, so an office is reconciled instead: {}", file, e.toString());
+            return false;
         }
     }
 
-    private void sealSegment(boolean complete) {
+    private synchronized Runnable sealOpenSegment(boolean complete) {
         long id = options.random().nextLong();
         Path file = directory.resolve(String.format(Locale.ROOT, "%016d-%016x.log", position.horizon(), id));
         MembershipSegment segment = new MembershipSegment(
@@ -185,28 +171,30 @@ final class MembershipLog {
                 complete,
                 position.createdMicros(),
                 List.copyOf(openGaps));
-        Collection<LogPartition> partitions = openPartitions.values();
+        SegmentBuffer buffer = openBuffer;
         List<Path> expiredFiles = new ArrayList<>();
-        long expiryMicros = position.createdMicros() - TimeUnit.MICROSECONDS.convert(options.logRetention());
+        long expiryMicros = position.createdMicros() - TimeUnit.MICROSECONDS.convert(options.retention());
         while (!segments.isEmpty() && segments.getFirst().lastMicros() < expiryMicros) {
             expiredFiles.add(segments.removeFirst().file());
         }
-        writeSegment(segment, partitions, expiredFiles);
+        unwrittenBuffers.put(id, buffer);
         segments.addLast(segment);
-        openPartitions = new LinkedHashMap<>();
+        openBuffer = new SegmentBuffer();
         openGaps.clear();
         openAfterHorizon = position.horizon();
-        openBytes = 0;
         lastSegmentId = id;
+        return () -> {
+            writeSegment(segment, buffer, expiredFiles);
+            unwrittenBuffers.remove(id);
+        };
     }
 
-    private static void writeSegment(
-            MembershipSegment segment, Collection<LogPartition> partitions, List<Path> expiredFiles) {
+    private static void writeSegment(MembershipSegment segment, SegmentBuffer buffer, List<Path> expiredFiles) {
         try {
             for (Path file : expiredFiles) {
                 Files.deleteIfExists(file);
             }
-            segment.writeFile(partitions);
+            segment.writeFile(buffer);
         } catch (IOException e) {
             LOG.warn(
                     "Cannot write log segment {}, so offices behind it will be reconciled: {}",

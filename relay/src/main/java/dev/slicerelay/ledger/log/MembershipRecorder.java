@@ -1,0 +1,186 @@
+package dev.slicerelay.ledger.log;
+
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.store.RowImages;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.BitSetUtil;
+
+/**
+ * Turns a batch into entries of the membership log. Inserts are not logged, because a row's creation horizon implies them.
+ *
+ * <p>The moved rows of a table are collected in groups, with a mask of the group's rows for each office. A large group is stored
+ * once, and each distinct mask becomes an entry that selects from it. A small group is split by its rows' sets of offices
+ * instead, because those sets recur in other batches and so share their partitions.
+ */
+public final class MembershipRecorder {
+    /** Keeps a mask within one bitmap container. */
+    private static final int MAX_ROW_COUNT = (1 << 16) - ChangeSet.BLOCK_SIZE;
+
+    private static final int MAX_SPLIT_ROW_COUNT = 256;
+    private static final long MAX_MASK_BITS = 1 << 27;
+    private static final int MAX_KEY_BYTES = 2 << 20;
+    private static final byte[] NO_KEY = {};
+
+    private final MembershipLog log;
+    private final RowImages images;
+    private final Schema schema;
+    private final ChangeSet changes;
+
+    private final List<LoggedRows.MovedRow> rows = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<long[]> masksBySlot = new Int2ObjectOpenHashMap<>();
+    private int table;
+    private long keyBytes;
+
+    private MembershipRecorder(MembershipLog log, Slices slices, ChangeSet changes) {
+        this.log = log;
+        this.changes = changes;
+        images = slices.getImages();
+        schema = slices.getDefinition().schema();
+    }
+
+    /** Appends the batch that ends at {@code position}. Its old row versions must be readable. */
+    public static void recordBatch(MembershipLog log, Slices slices, Position position, ChangeSet changes) {
+        log.beginBatch(position);
+        BitSet toggledOffices = new BitSet();
+        Arrays.stream(changes.getToggledSlots()).forEach(toggledOffices::set);
+        if (!toggledOffices.isEmpty()) {
+            appendRows(log, position.horizon(), LoggedRows.OFFICE_TOGGLED, List.of(), toggledOffices);
+        }
+        MembershipRecorder recorder = new MembershipRecorder(log, slices, changes);
+        for (int block = 0; block < changes.getBlockCount(); block++) {
+            recorder.recordBlock(position.horizon(), block);
+        }
+        recorder.flushGroup(position.horizon());
+    }
+
+    private void recordBlock(long horizon, int block) {
+        long lostEntries = findExclusiveEntries(block, ChangeSet.Side.BEFORE, ChangeSet.Side.AFTER);
+        long movedEntries = lostEntries | findExclusiveEntries(block, ChangeSet.Side.AFTER, ChangeSet.Side.BEFORE);
+        if (movedEntries == 0) {
+            return;
+        }
+        int firstEntry = block * ChangeSet.BLOCK_SIZE;
+        long[] addresses = new long[ChangeSet.BLOCK_SIZE];
+        Arrays.setAll(
+                addresses,
+                bit -> (movedEntries & (1L << bit)) == 0 ? RowImages.ABSENT : changes.getOldAddress(firstEntry + bit));
+        images.prefetchImages(addresses.clone());
+        long addedEntries = 0;
+        for (int bit = 0; bit < addresses.length; bit++) {
+            if (addresses[bit] == RowImages.ABSENT) {
+                continue;
+            }
+            if (changes.getTable(firstEntry + bit) != table) {
+                extendMasks(block, addedEntries);
+                addedEntries = 0;
+                flushGroup(horizon);
+                table = changes.getTable(firstEntry + bit);
+            }
+            addRow(changes.getRow(firstEntry + bit), addresses[bit], (lostEntries & (1L << bit)) != 0);
+            addedEntries |= 1L << bit;
+        }
+        extendMasks(block, addedEntries);
+        if (rows.size() > MAX_ROW_COUNT
+                || keyBytes > MAX_KEY_BYTES
+                || (long) rows.size() * masksBySlot.size() > MAX_MASK_BITS) {
+            flushGroup(horizon);
+        }
+    }
+
+    /** Returns the entries of {@code block} that some office has on {@code side} and not on {@code otherSide}. */
+    private long findExclusiveEntries(int block, ChangeSet.Side side, ChangeSet.Side otherSide) {
+        long[] entries = {0};
+        changes.scanMasks(side, block, (slot, mask) -> entries[0] |= mask & ~changes.getMask(otherSide, block, slot));
+        return entries[0];
+    }
+
+    private void addRow(int row, long address, boolean needsKey) {
+        byte[] key = needsKey ? RowWriter.extractKey(schema.getTable(table), images.readImage(address)) : NO_KEY;
+        keyBytes += key.length;
+        rows.add(new LoggedRows.MovedRow(row, images.getCreatedHorizon(address), key));
+    }
+
+    /** Adds the bits of {@code entries}, which are the group's last rows, to the masks. The two sides of an update cancel. */
+    private void extendMasks(int block, long entries) {
+        if (entries == 0) {
+            return;
+        }
+        int firstRank = rows.size() - Long.bitCount(entries);
+        int word = firstRank / Long.SIZE;
+        ChangeSet.MaskConsumer consumer = (slot, blockMask) -> {
+            long bits = Long.compress(blockMask, entries);
+            if (bits == 0) {
+                return;
+            }
+            long[] mask = masksBySlot.getOrDefault(slot, LongArrays.EMPTY_ARRAY);
+            if (mask.length < word + 2) {
+                mask = LongArrays.grow(mask, word + 2);
+                masksBySlot.put(slot, mask);
+            }
+            mask[word] ^= bits << firstRank;
+            mask[word + 1] ^= firstRank % Long.SIZE == 0 ? 0 : bits >>> -firstRank;
+        };
+        changes.scanMasks(ChangeSet.Side.BEFORE, block, consumer);
+        changes.scanMasks(ChangeSet.Side.AFTER, block, consumer);
+    }
+
+    private void flushGroup(long horizon) {
+        Map<BitSet, BitSet> officesByMask = new LinkedHashMap<>();
+        masksBySlot.forEach((slot, mask) -> officesByMask
+                .computeIfAbsent(BitSet.valueOf(mask), _ -> new BitSet())
+                .set(slot));
+        officesByMask.remove(new BitSet());
+        if (rows.size() > MAX_SPLIT_ROW_COUNT) {
+            appendSelections(horizon, officesByMask);
+        } else {
+            appendSplitRows(horizon, officesByMask);
+        }
+        rows.clear();
+        masksBySlot.clear();
+        keyBytes = 0;
+    }
+
+    private void appendSelections(long horizon, Map<BitSet, BitSet> officesByMask) {
+        SegmentBuffer buffer = log.prepareBuffer();
+        LoggedRows logged = LoggedRows.encodeRows(table, rows).mapValues(buffer::storeValue);
+        officesByMask.forEach((mask, offices) -> {
+            LogValue selection = mask.cardinality() == rows.size()
+                    ? null
+                    : buffer.storeValue(new LogValue.Inline(IntSetCodec.encodeSet(BitSetUtil.bitmapOf(mask))));
+            buffer.appendEntry(offices, new LogEntry(horizon, mask.cardinality(), logged, selection));
+        });
+    }
+
+    private void appendSplitRows(long horizon, Map<BitSet, BitSet> officesByMask) {
+        BitSet[] officesByRank = new BitSet[rows.size()];
+        Arrays.setAll(officesByRank, _ -> new BitSet());
+        officesByMask.forEach((mask, offices) -> mask.stream().forEach(rank -> officesByRank[rank].or(offices)));
+        Map<BitSet, List<LoggedRows.MovedRow>> rowsByOffices = new LinkedHashMap<>();
+        for (int rank = 0; rank < officesByRank.length; rank++) {
+            rowsByOffices
+                    .computeIfAbsent(officesByRank[rank], _ -> new ArrayList<>())
+                    .add(rows.get(rank));
+        }
+        rowsByOffices.forEach((offices, officeRows) -> appendRows(log, horizon, table, officeRows, offices));
+    }
+
+    private static void appendRows(
+            MembershipLog log, long horizon, int table, List<LoggedRows.MovedRow> rows, BitSet offices) {
+        SegmentBuffer buffer = log.prepareBuffer();
+        buffer.appendEntry(
+                offices,
+                new LogEntry(
+                        horizon, rows.size(), LoggedRows.encodeRows(table, rows).mapValues(buffer::storeValue), null));
+    }
+}

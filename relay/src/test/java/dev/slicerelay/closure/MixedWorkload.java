@@ -1,0 +1,44 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import java.util.random.RandomGenerator;
+
+/** Writes changes to a mirror of {@link SyntheticFinvale} rows, in the proportions of the peak load. */
+public final class MixedWorkload {
+    private final SyntheticFinvale data;
+    private final Mirror mirror;
+    private final RandomGenerator random;
+    private long version;
+
+    public MixedWorkload(SyntheticFinvale data, Mirror mirror, RandomGenerator random) {
+        this.data = data;
+        this.mirror = mirror;
+        this.random = random;
+    }
+
+    public void writeChange() {
+        int choice = random.nextInt(100);
+        if (choice < 40) {
+            insertOrderLine(chooseZipfId(Entity.PRODUCT));
+        } else if (choice < 45) {
+            mirror.deleteRow(
+                    Entity.INVOICE_LINE.ordinal(),
+                    SyntheticFinvale.encodeKey(random.nextLong(data.getRowCount(Entity.INVOICE_LINE))));
+        } else {
+            Entity entity = choice < 80 ? Entity.SALES_ORDER : choice < 98 ? Entity.PRICE : Entity.PRODUCT;
+            mirror.upsertRow(entity.ordinal(), data.createRow(entity, chooseZipfId(entity), ++version));
+        }
+    }
+
+    void insertOrderLine(long product) {
+        long id = data.getRowCount(Entity.ORDER_LINE) + ++version;
+        mirror.upsertRow(
+                Entity.ORDER_LINE.ordinal(),
+                SyntheticFinvale.encodeRow(id, 0, chooseZipfId(Entity.SALES_ORDER), product));
+    }
+
+    private long chooseZipfId(Entity entity) {
+        long rowCount = data.getRowCount(entity);
+        return ((long) Math.pow((double) rowCount, random.nextDouble())) * 2_654_435_761L % rowCount;
+    }
+}

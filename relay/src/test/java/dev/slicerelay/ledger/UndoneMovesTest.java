@@ -1,0 +1,102 @@
+package dev.slicerelay.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SyntheticFinvale;
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.testkit.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A million rows enter and leave the slices of offline offices, which then return to a process with a small heap. */
+class UndoneMovesTest {
+    private static final int OFFICE_COUNT = 3;
+    private static final int LIST_COUNT = 20;
+    private static final long LIST_ROW_COUNT = 50_000;
+    private static final Position OFFICE_POSITION = new Position(1, 1, 0);
+
+    @Test
+    void catchUpIsEmptyAndNeedsNoMemoryForTheMovedKeys(@TempDir Path directory) throws IOException {
+        try (Mirror mirror = Mirror.create(directory.resolve("store"), SyntheticFinvale.createDefinition())) {
+            loadRows(mirror);
+            Ledger ledger = openLedger(mirror, directory);
+            for (int move = 0; move < 2 * LIST_COUNT; move++) {
+                for (int office = 0; office < OFFICE_COUNT; office++) {
+                    int id = move % LIST_COUNT * OFFICE_COUNT + office;
+                    if (move < LIST_COUNT) {
+                        mirror.upsertRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeRow(id, 0, office, move));
+                    } else {
+                        mirror.deleteRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeKey(id));
+                    }
+                }
+                Position position = new Position(1, mirror.getPosition().horizon() + 1, 0);
+                ChangeSet changes = mirror.commitBatch(position);
+                assertThat((long) changes.size()).isGreaterThan(LIST_ROW_COUNT);
+                ledger.appendBatch(position, changes, () -> {});
+            }
+            ledger.flushLog().join();
+            mirror.startCheckpoint().join();
+        }
+        String output = CommandResult.run(List.of(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx24m",
+                        "-XX:+UseSerialGC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        UndoneMovesTest.class.getName(),
+                        directory.toString()))
+                .requireSuccess();
+        assertThat(output.lines()).containsExactly("0", "0", "0");
+    }
+
+    /** Opens the relay directory in the first argument, and prints the row count of each office's catch-up. */
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Path.of(arguments[0]);
+        try (Mirror mirror = Mirror.open(directory.resolve("store"), SyntheticFinvale.createDefinition())
+                .orElseThrow()) {
+            Ledger ledger = openLedger(mirror, directory);
+            for (int office = 0; office < OFFICE_COUNT; office++) {
+                try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), OFFICE_POSITION, false))) {
+                    System.out.println(plan.getRowCount());
+                }
+            }
+        }
+    }
+
+    private static void loadRows(Mirror mirror) {
+        mirror.loadRows(
+                Entity.BRANCH.ordinal(),
+                LongStream.range(0, OFFICE_COUNT)
+                        .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0))
+                        .toList());
+        for (long list = 0; list < LIST_COUNT; list++) {
+            mirror.loadRows(Entity.PRICE_LIST.ordinal(), List.of(SyntheticFinvale.encodeRow(list, 0, 0)));
+            mirror.loadRows(
+                    Entity.PRICE.ordinal(),
+                    LongStream.range(list * LIST_ROW_COUNT, (list + 1) * LIST_ROW_COUNT)
+                            .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0, id / LIST_ROW_COUNT, 0, 0))
+                            .toList());
+        }
+        mirror.commitBatch(OFFICE_POSITION);
+    }
+
+    private static Ledger openLedger(Mirror mirror, Path directory) throws IOException {
+        return new Ledger(
+                mirror,
+                1,
+                mirror.getPosition(),
+                new ReentrantLock(),
+                directory.resolve("ledger"),
+                LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
+    }
+}
