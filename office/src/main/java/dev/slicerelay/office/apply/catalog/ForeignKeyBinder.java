@@ -149,10 +149,10 @@ final class ForeignKeyBinder {
         String from = key.child().toSql() + " c";
         List<Integer> columns = parent.findColumns(key.parentColumns());
         List<Lookup.Match> matches;
-        if (columns.contains(-1)) {
-            // The referenced column is a local one, so images do not have its value.
+        if (columns.contains(-1) || (isKey(parent, columns) && hasDifferentTypes(key, child, parent.getLocal()))) {
+            // Images do not have the value of a local column. And in SQLite, only a join finds '7' as a child of 7.
             columns = parent.getTable().keyColumns();
-            from += " JOIN " + parent.getSqlName() + " p ON " + key.formatJoin("p");
+            from += " JOIN " + parent.getSqlName() + " p ON " + key.formatJoin("c");
             matches = matchLocalColumns(
                     parent.getLocal(), "p.", SqlText.getColumnNames(parent.getTable(), columns), parent, columns);
         } else {
@@ -165,6 +165,14 @@ final class ForeignKeyBinder {
                 createSuccessorLookup(parent, columns),
                 false,
                 key.defersUpdate());
+    }
+
+    private static boolean hasDifferentTypes(LocalForeignKey key, LocalTable child, LocalTable parent) {
+        return IntStream.range(0, key.childColumns().size())
+                .anyMatch(index -> !child.getColumn(key.childColumns().get(index))
+                        .type()
+                        .equalsIgnoreCase(
+                                parent.getColumn(key.parentColumns().get(index)).type()));
     }
 
     private static void addChildLink(BoundTable parent, ChildLink link) {
