@@ -47,6 +47,11 @@ final class OfficeCommand implements Callable<Integer> {
     private boolean adopt;
 
     @Option(
+            names = "--no-page-merge",
+            description = "Apply large deliveries to a SQLite file through SQL, which is several times slower.")
+    private boolean noPageMerge;
+
+    @Option(
             names = "--spool-dir",
             paramLabel = "DIR",
             description =
@@ -67,6 +72,7 @@ final class OfficeCommand implements Callable<Integer> {
                 .tokenFile(tokenFile)
                 .database(database)
                 .adopt(adopt)
+                .pageMerge(!noPageMerge)
                 .spoolDirectory(spoolDirectory)
                 .deliveryLog(deliveryLog);
         try (ThreadFailureHandler failureHandler = new ThreadFailureHandler();

@@ -22,7 +22,8 @@ public record Warning(Kind kind, String text) {
         OFFICE_WAL_LARGE,
         FOREIGN_KEY_UNMET,
         OFFICE_NEEDS_UPGRADE,
-        CHECKPOINT_FAILED
+        CHECKPOINT_FAILED,
+        PAGE_MERGE_DECLINED
     }
 
     /** {@code columns} have the form {@code table.column}. */

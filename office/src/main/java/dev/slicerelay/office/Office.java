@@ -52,6 +52,7 @@ public final class Office implements AutoCloseable {
     private final List<Endpoint> relays;
     private final String databaseTarget;
     private final boolean adopt;
+    private final long minMergedRowCount;
     private final Path spoolDirectory;
     private final TokenFile tokenFile;
     private final @Nullable DeliveryLog deliveryLog;
@@ -67,6 +68,8 @@ public final class Office implements AutoCloseable {
         relays = builder.relays;
         databaseTarget = builder.database;
         adopt = builder.adopt;
+        minMergedRowCount =
+                builder.pageMerge ? OfficeDatabases.DEFAULT_MIN_MERGED_ROW_COUNT : OfficeDatabases.NO_PAGE_MERGE;
         spoolDirectory = builder.getSpoolDirectory();
         listeners = new ArrayList<>(builder.listeners);
         Optional<OfficeDatabase> database =
@@ -160,7 +163,11 @@ public final class Office implements AutoCloseable {
         Token token = tokenFile.getToken();
         try {
             return Optional.of(OfficeDatabases.open(
-                    databaseTarget, token.officeId(), Long.toHexString(token.installationId()), adopt));
+                    databaseTarget,
+                    token.officeId(),
+                    Long.toHexString(token.installationId()),
+                    adopt,
+                    minMergedRowCount));
         } catch (OfficeDatabaseException e) {
             LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
             tokenFile
@@ -209,6 +216,7 @@ public final class Office implements AutoCloseable {
         private List<Endpoint> relays = List.of();
         private String database = "";
         private boolean adopt;
+        private boolean pageMerge = true;
         private @Nullable OfficeDatabase customDatabase;
         private @Nullable Path tokenFile;
         private @Nullable Path deliveryLog;
@@ -243,6 +251,12 @@ public final class Office implements AutoCloseable {
         /** Lets the office overwrite and delete rows that it did not deliver, or that another installation did. The default is false. */
         public Builder adopt(boolean allowed) {
             adopt = allowed;
+            return this;
+        }
+
+        /** Sets whether large deliveries are merged into the pages of a SQLite file, instead of applied through SQL. The default is true. */
+        public Builder pageMerge(boolean enabled) {
+            pageMerge = enabled;
             return this;
         }
 

@@ -46,6 +46,7 @@ class ImportRulesTest {
                 "office.apply.strategy",
                 "office.apply.rows",
                 "office.apply.migration",
+                "office.apply.merge",
                 "office.apply.jdbc");
     }
 

@@ -87,7 +87,7 @@ public final class LocalCatalog {
         return requireNonNull(tables.get(name), name::toString);
     }
 
-    List<LocalForeignKey> getForeignKeys() {
+    public List<LocalForeignKey> getForeignKeys() {
         return List.copyOf(foreignKeys.values());
     }
 

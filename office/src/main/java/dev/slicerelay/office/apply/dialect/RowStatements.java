@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -31,6 +32,9 @@ public interface RowStatements {
     }
 
     ValueCodec getCodec();
+
+    /** Lets {@link #listValueWarnings} cover {@code rows}, which are written without a statement. */
+    default void inspectMergedRows(Table table, RowBatch rows) {}
 
     /** Returns warnings about the stored values of {@code schema}. No transaction may be open. */
     default List<Warning> listValueWarnings(Schema schema) throws SQLException {

@@ -8,6 +8,10 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
+import dev.slicerelay.office.apply.merge.MergeOutcome;
+import dev.slicerelay.office.apply.merge.MergeRequest;
+import dev.slicerelay.office.apply.merge.PageMerger;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -39,6 +43,8 @@ final class DatabaseWriter implements AutoCloseable {
     private final DriftMonitor drift;
     private final WorkExecutor executor;
     private final StrategySelector selector;
+    private final PageMerger merger;
+    private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
     private StoredState state;
     private @Nullable Schema storedSchema;
@@ -46,12 +52,14 @@ final class DatabaseWriter implements AutoCloseable {
     private boolean usable = true;
 
     /** Takes ownership of {@code dialect}, unless it throws. */
-    DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift) throws SQLException {
+    DatabaseWriter(Dialect dialect, String officeId, String sourceId, DriftMonitor drift, long minMergedRowCount)
+            throws SQLException {
         this.dialect = dialect;
         this.drift = drift;
         stateTables = new StateTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
-        selector = new StrategySelector(dialect);
+        selector = new StrategySelector(dialect, minMergedRowCount);
+        merger = new PageMerger(dialect, stateTables);
         dialect.beginTransaction(false);
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
@@ -71,7 +79,7 @@ final class DatabaseWriter implements AutoCloseable {
 
     /** Returns false if the connection is lost, or the cached state may differ from the database's. */
     boolean isUsable() {
-        return usable;
+        return usable && merger.isConnectionUsable();
     }
 
     Position getPosition() {
@@ -98,6 +106,7 @@ final class DatabaseWriter implements AutoCloseable {
         List<Warning> warnings = new ArrayList<>(local.listWarnings());
         warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
         warnings.addAll(dialect.pollStorageWarnings());
+        warnings.addAll(mergeReporter.listWarnings());
         return warnings;
     }
 
@@ -139,7 +148,52 @@ final class DatabaseWriter implements AutoCloseable {
                 schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);
         switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
             case ApplyStrategy.Sql strategy -> runWork(work, strategy);
+            case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
+                if (!tryMerge(work, chunks, expectedRowCount)) {
+                    runWork(work, fallback);
+                }
+            }
         }
+    }
+
+    /** Returns false, with nothing changed, if the delivery needs SQL. */
+    private boolean tryMerge(TransactionWork work, Iterable<Message.Chunk> chunks, long rowCount) throws SQLException {
+        SchemaChange schemaChange = compareSchema(work.schema());
+        if (schemaChange == SchemaChange.MIGRATION) {
+            mergeReporter.reportSchemaChange(rowCount);
+            return false;
+        }
+        boolean isFirstLoad = schemaChange == SchemaChange.FIRST_SCHEMA;
+        long startNanos = System.nanoTime();
+        MergeRequest request = new MergeRequest(
+                isFirstLoad ? work.schema() : local.schema(),
+                local.pending(),
+                chunks,
+                state,
+                rowCountDelta -> createNextState(work, rowCountDelta),
+                isFirstLoad ? () -> executor.createEmptyTables(work) : null);
+        return switch (merger.mergeDelivery(request)) {
+            case MergeOutcome.Declined(String reason) -> {
+                mergeReporter.reportDecline(rowCount, reason);
+                yield false;
+            }
+            case MergeOutcome.Merged(StoredState next, long rowCountDelta) -> {
+                state = next;
+                drift.addRowCount(rowCountDelta);
+                if (isFirstLoad) {
+                    storedSchema = work.schema();
+                    local = new LocalState(storedSchema, new PendingChanges(storedSchema), List.of());
+                    drift.recordNoOrphans();
+                    work.previous().pending().close();
+                }
+                mergeReporter.reportMerge(rowCount, System.nanoTime() - startNanos);
+                yield true;
+            }
+        };
+    }
+
+    private StoredState createNextState(TransactionWork work, long rowCountDelta) {
+        return new StoredState(work.to().get(), drift.getRowCount() + rowCountDelta, state.commitCount() + 1);
     }
 
     private SchemaChange compareSchema(Schema schema) {
@@ -250,8 +304,7 @@ final class DatabaseWriter implements AutoCloseable {
     }
 
     private void commitState(TransactionWork work, WorkExecutor.Result result) throws SQLException {
-        StoredState next =
-                new StoredState(work.to().get(), drift.getRowCount() + result.rowCountDelta(), state.commitCount() + 1);
+        StoredState next = createNextState(work, result.rowCountDelta());
         runOrInvalidate(() -> stateTables.writeState(state, next));
         try {
             dialect.commitTransaction();

@@ -28,6 +28,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private final Backend backend;
     private final String officeId;
     private final String sourceId;
+    private final long minMergedRowCount;
     private final DriftMonitor drift = new DriftMonitor();
     private final List<SnapshotInspection> inspections = new ArrayList<>();
     private @Nullable DatabaseWriter writer;
@@ -45,7 +46,8 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         T apply(DatabaseWriter writer) throws SQLException;
     }
 
-    JdbcOfficeDatabase(Backend backend, String officeId, String sourceId) {
+    JdbcOfficeDatabase(Backend backend, String officeId, String sourceId, long minMergedRowCount) {
+        this.minMergedRowCount = minMergedRowCount;
         this.backend = backend;
         this.officeId = officeId;
         this.sourceId = sourceId;
@@ -207,7 +209,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         try {
             Dialect dialect = backend.openWriter();
             try {
-                return new DatabaseWriter(dialect, officeId, sourceId, drift);
+                return new DatabaseWriter(dialect, officeId, sourceId, drift, minMergedRowCount);
             } catch (SQLException | RuntimeException e) {
                 dialect.close();
                 throw e;

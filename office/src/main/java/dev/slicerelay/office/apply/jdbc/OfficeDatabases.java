@@ -10,6 +10,11 @@ import java.nio.file.Path;
 
 /** Opens office databases. */
 public final class OfficeDatabases {
+    /** The size from which a delivery to SQLite is a page merge. Tests lower it through the system property. */
+    public static final long DEFAULT_MIN_MERGED_ROW_COUNT = Long.getLong("slicerelay.minMergedRows", 20_000);
+
+    public static final long NO_PAGE_MERGE = Long.MAX_VALUE;
+
     private OfficeDatabases() {}
 
     /** Opens or creates the database of an office, and refuses to take over rows that its source did not deliver. */
@@ -17,17 +22,26 @@ public final class OfficeDatabases {
         return open(target, officeId, sourceId, false);
     }
 
+    /** Opens or creates the database of an office, with the default size of a page merge. */
+    public static OfficeDatabase open(String target, String officeId, String sourceId, boolean adopt) {
+        return open(target, officeId, sourceId, adopt, DEFAULT_MIN_MERGED_ROW_COUNT);
+    }
+
     /**
      * Opens or creates the database of an office.
      *
      * @param target a SQLite file or a PostgreSQL URL
      * @param adopt whether rows that predate the first delivery, or came from another {@code sourceId}, may be reconciled
+     * @param minMergedRowCount the size from which a delivery to SQLite is a page merge, or {@link #NO_PAGE_MERGE}
      * @throws ConfigurationException if the database belongs to another office or installation, is in use, or has a newer format
      * @throws OfficeDatabaseException if a later attempt may succeed
      */
-    public static OfficeDatabase open(String target, String officeId, String sourceId, boolean adopt) {
+    public static OfficeDatabase open(
+            String target, String officeId, String sourceId, boolean adopt, long minMergedRowCount) {
         SqliteBackend.requireSafeDriver();
-        JdbcOfficeDatabase database = new JdbcOfficeDatabase(createBackend(target), officeId, sourceId);
+        Backend backend = createBackend(target);
+        JdbcOfficeDatabase database = new JdbcOfficeDatabase(
+                backend, officeId, sourceId, backend instanceof SqliteBackend ? minMergedRowCount : NO_PAGE_MERGE);
         try {
             if (!adopt) {
                 database.forbidAdoption();

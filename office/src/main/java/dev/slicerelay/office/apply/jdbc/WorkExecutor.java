@@ -97,6 +97,15 @@ final class WorkExecutor {
                 && dialect.hasConcurrentWriters();
     }
 
+    /** Runs the migration of a first load without its rows, in a transaction that the caller must roll back. */
+    void createEmptyTables(TransactionWork load) throws SQLException {
+        TransactionWork work = new TransactionWork(load.schema(), load.previous(), _ -> {}, load.to(), true);
+        executeWithMigration(work, new SqlAttempt(new ApplyStrategy.Direct(), true), null)
+                .state()
+                .pending()
+                .close();
+    }
+
     private Result executeWithMigration(TransactionWork work, SqlAttempt attempt, @Nullable Schema storedSchema)
             throws SQLException {
         boundSchema = null;

@@ -59,6 +59,9 @@ public final class LocalValues {
     /** An entry that belongs to the row at {@code rowIndex} of a batch. */
     record Entry(int rowIndex, String rowKey) {}
 
+    /** A query for all columns of the entry of one row and the local column {@code columnName}. Its parameters are the row's {@code key}. */
+    public record EntryQuery(String columnName, List<Column> key, String sql) {}
+
     public LocalValues(Dialect dialect) {
         this.dialect = dialect;
         session = dialect.getSession();
@@ -91,6 +94,44 @@ public final class LocalValues {
                     formatSaveSuffix(column),
                     keys);
         }
+    }
+
+    /** Returns the queries for the entries that the delete of a stored row must add. */
+    public List<EntryQuery> listSaveQueries(Table table, LocalTable local) {
+        List<Column> key = table.getColumns(table.keyColumns());
+        String condition = " WHERE " + SqlText.joinEach(key, " AND ", column -> qualifyColumn(column.name()) + " = ?");
+        return local.listLocalColumns(table).stream()
+                .map(local::getColumn)
+                .map(column -> new EntryQuery(
+                        column.name(),
+                        key,
+                        formatSaveQuery(table, local, column) + condition + formatSaveCondition(column)))
+                .toList();
+    }
+
+    /** Returns the queries for the stored entries of a row to insert. There are none if the table has no entry. */
+    public List<EntryQuery> listRestoreQueries(Table table, LocalTable local) throws SQLException {
+        List<String> columnNames = table.columns().stream().map(Column::name).toList();
+        List<EntryQuery> queries = new ArrayList<>();
+        for (Group group : listGroups(table)) {
+            List<Integer> keyIndexes = group.parseKeyNames().stream()
+                    .map(name -> local.findIndex(columnNames, name))
+                    .toList();
+            if (keyIndexes.contains(-1)) {
+                continue;
+            }
+            List<Column> key = table.getColumns(keyIndexes);
+            String input = "(SELECT "
+                    + SqlText.joinEach(key, ", ", column -> "? AS " + SqlText.quoteName(column.name())) + ") p";
+            for (String name : local.listLocalColumns(table)) {
+                queries.add(new EntryQuery(
+                        name,
+                        key,
+                        "SELECT v.* FROM " + input + " CROSS JOIN "
+                                + formatEntrySource(table, local, new SavedColumn(key, local.getColumn(name)))));
+            }
+        }
+        return queries;
     }
 
     boolean hasEntries(BoundTable table) throws SQLException {
@@ -225,29 +266,39 @@ public final class LocalValues {
     }
 
     private String formatSavePrefix(Table table, LocalTable local, LocalColumn column) {
+        return "INSERT INTO _slicerelay_local_value " + formatSaveQuery(table, local, column);
+    }
+
+    private String formatSaveQuery(Table table, LocalTable local, LocalColumn column) {
         List<Column> key = table.getColumns(table.keyColumns());
-        return "INSERT INTO _slicerelay_local_value SELECT "
-                + formatEntryKey(table, local, new SavedColumn(key, column))
+        return "SELECT " + formatEntryKey(table, local, new SavedColumn(key, column))
                 + ", " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " FROM "
                 + local.name().toSql()
                 + " AS p";
     }
 
     private String formatSaveSuffix(LocalColumn column) {
+        return formatSaveCondition(column) + ON_CONFLICT;
+    }
+
+    private String formatSaveCondition(LocalColumn column) {
         String constant = column.constantDefault();
         if (constant == null) {
-            return ON_CONFLICT;
+            return "";
         }
         // A cast of NULL to a NOT NULL domain would fail.
         return " AND " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " IS DISTINCT FROM "
-                + (constant.equals("NULL") ? constant : syntax.formatSavedValue(constant, column)) + ON_CONFLICT;
+                + (constant.equals("NULL") ? constant : syntax.formatSavedValue(constant, column));
     }
 
     /** Returns a scalar subquery for {@code output} of the entry {@code v} of the row {@code p}. */
     private String formatEntryQuery(String output, BoundTable table, SavedColumn saved) {
-        return "(SELECT " + output
-                + " FROM _slicerelay_local_value v WHERE (v.table_name, v.key_columns, v.row_key, v.column_name) = ("
-                + formatEntryKey(table.getTable(), table.getLocal(), saved) + "))";
+        return "(SELECT " + output + " FROM " + formatEntrySource(table.getTable(), table.getLocal(), saved) + ")";
+    }
+
+    private String formatEntrySource(Table table, LocalTable local, SavedColumn saved) {
+        return "_slicerelay_local_value v WHERE (v.table_name, v.key_columns, v.row_key, v.column_name) = ("
+                + formatEntryKey(table, local, saved) + ")";
     }
 
     /** Returns the four expressions of the primary key of the entry of the row {@code p}. */

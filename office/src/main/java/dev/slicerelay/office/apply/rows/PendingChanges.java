@@ -100,6 +100,12 @@ public final class PendingChanges implements AutoCloseable {
         return filter.mayContainHash(hash) || filter.mayContainHash(~hash);
     }
 
+    /** Returns whether the row with {@code label} has a change or blocks one. */
+    boolean involvesRow(String label) throws SQLException {
+        return mayInvolveRow(label)
+                && getSession().hasRows("SELECT 1 FROM change WHERE label = ?1 OR blocker = ?1", label);
+    }
+
     /** Returns false if no insert or update has the referenced {@code value}. */
     boolean mayProvideValue(byte[] value) {
         return filter.mayContainHash(Hashing.hashBytes(value));

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -70,6 +71,11 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public ValueCodec getCodec() {
         return codec;
+    }
+
+    @Override
+    public void inspectMergedRows(Table table, RowBatch rows) {
+        blobs.inspectWrites(table, BoundTable.listIndexes(table.columns()), rows);
     }
 
     @Override

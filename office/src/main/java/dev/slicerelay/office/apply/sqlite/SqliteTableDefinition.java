@@ -11,9 +11,10 @@ import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Edits a SQLite CREATE TABLE statement, and keeps every column and constraint that an edit does not name. */
-final class SqliteTableDefinition {
+public final class SqliteTableDefinition {
     /** A token with its leading white space: a comment, a quoted name or string, a word, or one other character. */
     private static final Pattern TOKEN = Pattern.compile(
             "(?s)\\s*(?:--[^\\n]*|/\\*.*?\\*/|(?:\"[^\"]*\")+|(?:'[^']*')+|(?:`[^`]*`)+|\\[[^]]*]|[\\w$\\P{ASCII}]+|\\S)");
@@ -192,6 +193,18 @@ final class SqliteTableDefinition {
     /** Returns {@code type}, or ANY if this is a STRICT table that does not allow it. */
     String adaptType(String type) {
         return strict && (type.isEmpty() || type.equals("NUMERIC")) ? "ANY" : type;
+    }
+
+    /** Returns the one of the upper-case {@code keywords} that occurs first in any {@code statement}, or null. */
+    public static @Nullable String findFirstKeyword(String statement, List<String> keywords) {
+        if (keywords.stream().noneMatch(statement.toUpperCase(Locale.ROOT)::contains)) {
+            return null;
+        }
+        return splitTokens(statement).stream()
+                .map(SqliteTableDefinition::toKeyword)
+                .filter(keywords::contains)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the tokens without comments. */

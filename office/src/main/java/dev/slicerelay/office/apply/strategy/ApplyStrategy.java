@@ -4,6 +4,9 @@ import java.util.Optional;
 
 /** How one delivery is written. {@link StrategySelector} selects it. */
 public sealed interface ApplyStrategy {
+    /** Sorted rows are merged into SQLite's pages. If the merge is declined, {@code fallback} applies the same chunks. */
+    record PageMerge(Sql fallback) implements ApplyStrategy {}
+
     /** A strategy that runs statements in one transaction. */
     sealed interface Sql extends ApplyStrategy {
         /** Returns the strategy that repeats the transaction after the database has rejected one of its rows. */

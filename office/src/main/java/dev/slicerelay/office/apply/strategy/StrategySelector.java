@@ -11,6 +11,7 @@ public final class StrategySelector {
     private static final int MIN_BULK_ROW_COUNT = 10_000;
 
     private final Dialect dialect;
+    private final long minMergedRowCount;
 
     /** How the schema of a delivery relates to the stored one. */
     public enum SchemaChange {
@@ -19,14 +20,16 @@ public final class StrategySelector {
         MIGRATION
     }
 
-    public StrategySelector(Dialect dialect) {
+    public StrategySelector(Dialect dialect, long minMergedRowCount) {
+        this.minMergedRowCount = minMergedRowCount;
         this.dialect = dialect;
     }
 
     /** Selects the strategy for {@code rowCount} changes to an office of {@code storedRowCount} rows. */
     public ApplyStrategy selectStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
             throws SQLException {
-        return selectSqlStrategy(schemaChange, rowCount, storedRowCount);
+        ApplyStrategy.Sql sql = selectSqlStrategy(schemaChange, rowCount, storedRowCount);
+        return rowCount >= minMergedRowCount ? new ApplyStrategy.PageMerge(sql) : sql;
     }
 
     private ApplyStrategy.Sql selectSqlStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)

@@ -165,7 +165,8 @@ class SqliteOfficeTest {
                 office.encodeChanges(List.of("~kind|1|Food|null", "+product|1|a|" + "x".repeat(1_000_000) + "|1"));
         try (Backend backend = new SqliteBackend(Path.of(office.getTarget()));
                 Dialect dialect = backend.openWriter();
-                DatabaseWriter writer = new DatabaseWriter(dialect, "A", "source", new DriftMonitor())) {
+                DatabaseWriter writer =
+                        new DatabaseWriter(dialect, "A", "source", new DriftMonitor(), OfficeDatabases.NO_PAGE_MERGE)) {
             SqlSession.SqlAction delivery =
                     () -> writer.applyDelivery(TestSchemas.SHOP, () -> new Position(7, 2, 0), chunks, 0);
             dialect.getSession().executeSql("PRAGMA max_page_count = 100");

@@ -10,6 +10,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.protocol.ChunkCodec;
@@ -30,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.stream.Gatherers;
@@ -49,6 +51,7 @@ final class TestOffice implements AutoCloseable {
 
     private final Engine engine;
     private final String target;
+    private final long minMergedRowCount;
     private final Connection application;
     private OfficeDatabase database;
     private long expectedRowCount;
@@ -65,9 +68,14 @@ final class TestOffice implements AutoCloseable {
     }
 
     TestOffice(Engine engine, String target) throws SQLException {
+        this(engine, target, OfficeDatabases.DEFAULT_MIN_MERGED_ROW_COUNT);
+    }
+
+    TestOffice(Engine engine, String target, long minMergedRowCount) throws SQLException {
+        this.minMergedRowCount = minMergedRowCount;
         this.engine = engine;
         this.target = target;
-        database = OfficeDatabases.open(target, "A", "source", true);
+        database = OfficeDatabases.open(target, "A", "source", true, minMergedRowCount);
         application = DriverManager.getConnection(engine == Engine.SQLITE ? "jdbc:sqlite:" + target : target);
     }
 
@@ -94,7 +102,7 @@ final class TestOffice implements AutoCloseable {
 
     void restartOffice() {
         database.close();
-        database = OfficeDatabases.open(target, "A", "source", true);
+        database = OfficeDatabases.open(target, "A", "source", true, minMergedRowCount);
     }
 
     void deliverChanges(String... changes) {
@@ -156,6 +164,14 @@ final class TestOffice implements AutoCloseable {
             }
         }
         return encodeGroups(groups);
+    }
+
+    /** Returns the warning that says why the last attempted page merge was declined, if it was. */
+    Optional<String> findMergeWarning() {
+        return database.getReport().warnings().stream()
+                .filter(warning -> warning.kind() == Warning.Kind.PAGE_MERGE_DECLINED)
+                .map(Warning::text)
+                .findFirst();
     }
 
     void retryExceptions() {

@@ -1,0 +1,37 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import dev.slicerelay.model.Warning;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells operators which path each large delivery takes, and why. Not thread-safe. */
+final class MergeReporter {
+    private static final Logger LOG = LoggerFactory.getLogger(MergeReporter.class);
+    private static final long WARNING_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    private List<Warning> warnings = List.of();
+    private long declineNanos;
+
+    void reportMerge(long rowCount, long elapsedNanos) {
+        LOG.info("Applied a delivery of {} rows as a page merge in {} ms", rowCount, elapsedNanos / 1_000_000);
+        warnings = List.of();
+    }
+
+    void reportSchemaChange(long rowCount) {
+        LOG.info("Applying a delivery of {} rows through SQL: it changes the schema", rowCount);
+    }
+
+    void reportDecline(long rowCount, String reason) {
+        LOG.info("Applying a delivery of {} rows through SQL: {}", rowCount, reason);
+        declineNanos = System.nanoTime();
+        warnings = List.of(new Warning(
+                Warning.Kind.PAGE_MERGE_DECLINED,
+                "The last large delivery was applied through SQL, which is slower than a page merge: " + reason + "."));
+    }
+
+    List<Warning> listWarnings() {
+        return System.nanoTime() - declineNanos < WARNING_NANOS ? warnings : List.of();
+    }
+}

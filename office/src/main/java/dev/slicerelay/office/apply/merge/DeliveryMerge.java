@@ -1,0 +1,162 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.catalog.RowBatch;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.ExceptionOverlap;
+import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.protocol.RowStub;
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.RecordWriter;
+import dev.slicerelay.sqlitefile.SortSpace;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The merges of all tables that one delivery changes, the office's own included. Not thread-safe. */
+final class DeliveryMerge {
+    private final Dialect dialect;
+    private final Schema schema;
+    private final LayoutCatalog catalog;
+    private final SortSpace space;
+    private final ReferenceValidator validator;
+    private final Map<Integer, ChunkConverter> converters = new TreeMap<>();
+    private final List<TableMerge> ownTables = new ArrayList<>();
+    private final RecordWriter rowBuffer = new RecordWriter();
+    private @Nullable TableMerge savedEntries;
+
+    DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {
+        this.dialect = dialect;
+        this.schema = schema;
+        this.catalog = catalog;
+        this.space = space;
+        validator = new ReferenceValidator(dialect.getSession(), catalog, schema);
+    }
+
+    /** Decodes, converts and sorts the rows. It needs no lock. */
+    void prepareChunks(Iterable<Message.Chunk> chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
+        for (Message.Chunk chunk : chunks) {
+            if (chunk.rowCount() == 0) {
+                continue;
+            }
+            if (RowStub.findImage(chunk) != null) {
+                throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
+            }
+            RowBlock rows = ChunkCodec.decodeChunk(schema, chunk);
+            if (exceptions.overlapsChunk(chunk, rows)) {
+                throw new MergeDeclinedException(
+                        getTableName(chunk.table()), "has a change that involves a parked, held or retained row");
+            }
+            if (chunk.operation() != Operation.DELETE) {
+                dialect.getRowStatements().inspectMergedRows(schema.getTable(chunk.table()), RowBatch.fromBlock(rows));
+            }
+            getConverter(chunk.table()).convertRows(chunk.operation(), rows);
+        }
+        for (ChunkConverter converter : converters.values()) {
+            converter.getMerge().sortChanges();
+        }
+    }
+
+    private TableName getTableName(int table) {
+        return LayoutCatalog.getTableName(schema.getTable(table));
+    }
+
+    private ChunkConverter getConverter(int tableIndex) throws IOException, SQLException {
+        ChunkConverter converter = converters.get(tableIndex);
+        if (converter == null) {
+            Table table = schema.getTable(tableIndex);
+            TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
+            validator.watchTable(merge);
+            converter = new ChunkConverter(
+                    (SqliteValueCodec) dialect.getRowStatements().getCodec(), table, merge, rowBuffer);
+            converters.put(tableIndex, converter);
+        }
+        return converter;
+    }
+
+    private TableMerge createMerge(Table table, TableLayout layout) throws IOException, SQLException {
+        List<String> columns = new ArrayList<>();
+        for (Column column : table.columns()) {
+            columns.add(column.name());
+        }
+        List<String> keyColumns = new ArrayList<>();
+        boolean hasFloatKey = false;
+        for (int index : table.keyColumns()) {
+            Column column = table.columns().get(index);
+            keyColumns.add(column.name());
+            hasFloatKey |= column.kind() == ValueKind.REAL || column.kind() == ValueKind.DOUBLE;
+        }
+        SavedValues saved = layout.fields().size() > columns.size()
+                ? new SavedValues(dialect, table, layout, getSavedEntries())
+                : null;
+        return new TableMerge(
+                layout,
+                new RowChanges(layout, keyColumns, hasFloatKey, space),
+                new LocalFields(dialect.getSession(), layout, columns, saved),
+                space);
+    }
+
+    private TableMerge getSavedEntries() throws IOException, SQLException {
+        if (savedEntries == null) {
+            TableLayout layout = catalog.getLayout(SavedValues.ENTRY_TABLE);
+            if (!layout.fields().stream().map(LocalColumn::name).toList().equals(SavedValues.COLUMNS)) {
+                throw new MergeDeclinedException(layout.getName(), "has been altered");
+            }
+            savedEntries = addOwnTable(layout, SavedValues.COLUMNS, SavedValues.KEY_COLUMNS);
+        }
+        return savedEntries;
+    }
+
+    private TableMerge addOwnTable(TableLayout layout, List<String> columns, List<String> keyColumns)
+            throws IOException {
+        ownTables.add(new TableMerge(
+                layout,
+                new RowChanges(layout, keyColumns, false, space),
+                new LocalFields(dialect.getSession(), layout, columns, null),
+                space));
+        return ownTables.getLast();
+    }
+
+    /** Writes {@code values} to the only row of one of the office's own tables, which has the id 1. */
+    void putSingletonRow(String table, Map<String, Object> values) throws IOException, SQLException {
+        TableLayout layout = catalog.getLayout(new TableName("", table));
+        List<String> columns = new ArrayList<>(values.keySet());
+        columns.add("id");
+        List<@Nullable Object> row = new ArrayList<>();
+        for (LocalColumn field : layout.fields()) {
+            row.add(values.get(field.name()));
+        }
+        addOwnTable(layout, columns, List.of("id")).putRow(1, Fields.createRecord(row));
+    }
+
+    /** Merges and validates the replicated tables, and returns the number of inserted minus deleted rows. */
+    long mergeReplicatedTables(DatabaseEditor editor) throws IOException, SQLException {
+        validator.dropSatisfiedChecks(editor);
+        long rowCountDelta = 0;
+        for (ChunkConverter converter : converters.values()) {
+            rowCountDelta += converter.getMerge().mergeChanges(editor, catalog);
+        }
+        validator.validateReferences(editor);
+        return rowCountDelta;
+    }
+
+    void mergeOwnTables(DatabaseEditor editor) throws IOException, SQLException {
+        for (TableMerge table : ownTables) {
+            table.sortChanges();
+            table.mergeChanges(editor, catalog);
+        }
+    }
+}

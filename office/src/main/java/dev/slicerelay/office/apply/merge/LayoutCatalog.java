@@ -1,0 +1,219 @@
+package dev.slicerelay.office.apply.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.sqlitefile.Collation;
+import dev.slicerelay.sqlitefile.KeyOrder;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layouts of the database's tables at one schema version, each read at first use. Not thread-safe.
+ *
+ * <p>This is the allowlist of a merge. A table that has anything but plain columns, NOT NULL, foreign keys and whole
+ * indexes of columns under built-in collations gets a decline reason for each operation that this affects.
+ */
+final class LayoutCatalog {
+    private static final String SELECT_INDEX_FIELDS = SqlText.loadResource("sqlite/index-fields");
+    private static final int ROWID_COLUMN_ID = -1;
+
+    private final SqlSession session;
+    private final LocalCatalog catalog;
+    private final Map<String, Integer> rootPages = new HashMap<>();
+    // The keys of these maps are table names in lower case.
+    private final Map<String, List<String>> triggerDefinitions = new HashMap<>();
+    private final Map<String, TableLayout> layouts = new HashMap<>();
+
+    /** A row of {@code index-fields.sql}. {@code columnId} is -1 for the rowid and -2 for an expression. */
+    private record IndexField(
+            String indexName,
+            boolean isPrimary,
+            boolean isPartial,
+            boolean isUnique,
+            int columnId,
+            boolean isDescending,
+            @Nullable Collation collation) {}
+
+    LayoutCatalog(SqlSession session, LocalCatalog catalog) throws SQLException {
+        this.session = session;
+        this.catalog = catalog;
+        session.scanRows(
+                "SELECT name, rootpage, tbl_name, sql FROM sqlite_schema WHERE rootpage > 0 OR type = 'trigger'",
+                result -> {
+                    if (result.getInt(2) > 0) {
+                        rootPages.put(result.getString(1), result.getInt(2));
+                    } else {
+                        triggerDefinitions
+                                .computeIfAbsent(Statements.foldAsciiCase(result.getString(3)), _ -> new ArrayList<>())
+                                .add(result.getString(4));
+                    }
+                });
+    }
+
+    int getRootPage(TreeLayout tree) {
+        return requireNonNull(rootPages.get(tree.name()));
+    }
+
+    void setRootPage(TreeLayout tree, int rootPage) {
+        rootPages.put(tree.name(), rootPage);
+    }
+
+    List<LocalForeignKey> getForeignKeys() {
+        return catalog.getForeignKeys();
+    }
+
+    static TableName getTableName(Table table) {
+        return new TableName("", table.getDisplayName());
+    }
+
+    TableLayout getLayout(TableName name) throws SQLException {
+        String key = Statements.foldAsciiCase(name.name());
+        TableLayout layout = layouts.get(key);
+        if (layout == null) {
+            LocalTable table = catalog.findTable(name);
+            if (table == null) {
+                throw new MergeDeclinedException(name, "does not exist");
+            }
+            layout = readLayout(table, findDeclineReasons(table, triggerDefinitions.getOrDefault(key, List.of())));
+            layouts.put(key, layout);
+        }
+        return layout;
+    }
+
+    private static Map<Operation, String> findDeclineReasons(LocalTable table, List<String> triggers) {
+        Map<Operation, String> reasons = new EnumMap<>(Operation.class);
+        String keyword =
+                SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("CHECK", "STRICT", "AUTOINCREMENT"));
+        // The only CHECK of the office's own tables is that their one row has the id 1.
+        if (keyword != null && !table.name().name().startsWith(SqlText.OWN_PREFIX)) {
+            addReason(reasons, "is declared with " + keyword, Operation.INSERT, Operation.UPDATE);
+        }
+        for (LocalColumn column : table.columns()) {
+            if (column.generated()) {
+                addReason(reasons, "has the generated column " + column.name(), Operation.values());
+            }
+        }
+        for (String trigger : triggers) {
+            String event = requireNonNull(
+                    SqliteTableDefinition.findFirstKeyword(trigger, List.of("INSERT", "UPDATE", "DELETE")));
+            addReason(reasons, "has a trigger on " + event, Operation.valueOf(event));
+        }
+        return reasons;
+    }
+
+    private static void addReason(Map<Operation, String> reasons, String reason, Operation... operations) {
+        for (Operation operation : operations) {
+            reasons.put(operation, reason);
+        }
+    }
+
+    private TableLayout readLayout(LocalTable table, Map<Operation, String> reasons) throws SQLException {
+        List<List<IndexField>> indexes = readIndexes(table);
+        List<IndexField> primary =
+                !indexes.isEmpty() && indexes.getFirst().getFirst().isPrimary() ? indexes.getFirst() : null;
+        List<LocalColumn> fields = table.columns();
+        TreeLayout tree = TreeLayout.forRowidTable(table.name().name());
+        int rowidField = -1;
+        if (primary == null) {
+            // Only a key that is the rowid has no index. INTEGER PRIMARY KEY DESC has one.
+            List<String> key = table.getPrimaryKey();
+            rowidField = key.isEmpty() ? -1 : fields.indexOf(table.getColumn(key.getFirst()));
+        } else if (primary.getLast().columnId() != ROWID_COLUMN_ID) {
+            // The primary index of a WITHOUT ROWID table is the table.
+            indexes.removeFirst();
+            fields = primary.stream()
+                    .map(field -> table.columns().get(field.columnId()))
+                    .toList();
+            int keyFieldCount =
+                    (int) primary.stream().filter(IndexField::isUnique).count();
+            tree = createTree(table.name().name(), primary.subList(0, keyFieldCount), table, fields, rowidField);
+            if (tree == null || fields.size() != table.columns().size()) {
+                throw new MergeDeclinedException(
+                        table.name(), "has a custom collation or a repeated column in its key");
+            }
+        }
+        List<TreeLayout> trees = new ArrayList<>();
+        for (List<IndexField> index : indexes) {
+            String name = index.getFirst().indexName();
+            TreeLayout indexTree = createTree(name, index, table, fields, rowidField);
+            if (indexTree == null) {
+                addReason(
+                        reasons,
+                        "has the index " + name + " with a condition, expression or custom collation",
+                        Operation.values());
+            } else {
+                trees.add(indexTree);
+            }
+        }
+        return new TableLayout(table, fields, rowidField, tree, trees, reasons);
+    }
+
+    /** Returns the fields of each index, starting with the primary one. */
+    private List<List<IndexField>> readIndexes(LocalTable table) throws SQLException {
+        List<List<IndexField>> indexes = new ArrayList<>();
+        for (IndexField field : session.queryList(
+                SELECT_INDEX_FIELDS, LayoutCatalog::readIndexField, table.name().name())) {
+            if (indexes.isEmpty() || !indexes.getLast().getFirst().indexName().equals(field.indexName())) {
+                indexes.add(new ArrayList<>());
+            }
+            indexes.getLast().add(field);
+        }
+        return indexes;
+    }
+
+    private static IndexField readIndexField(ResultSet result) throws SQLException {
+        return new IndexField(
+                result.getString(1),
+                result.getBoolean(2),
+                result.getBoolean(3),
+                result.getBoolean(4),
+                result.getInt(5),
+                result.getBoolean(6),
+                switch (result.getString(7)) {
+                    case "BINARY" -> Collation.BINARY;
+                    case "RTRIM" -> Collation.RTRIM;
+                    case "NOCASE" -> Collation.NOCASE;
+                    default -> null;
+                });
+    }
+
+    /** Returns null if a merge cannot maintain the index. */
+    private static @Nullable TreeLayout createTree(
+            String name, List<IndexField> index, LocalTable table, List<LocalColumn> recordFields, int rowidField) {
+        List<Integer> fields = new ArrayList<>();
+        List<Collation> collations = new ArrayList<>();
+        boolean[] isDescending = new boolean[index.size()];
+        int uniqueFieldCount = 0;
+        for (IndexField entry : index) {
+            if (entry.isPartial() || entry.columnId() < ROWID_COLUMN_ID || entry.collation() == null) {
+                return null;
+            }
+            int field = entry.columnId() == ROWID_COLUMN_ID
+                    ? rowidField
+                    : recordFields.indexOf(table.columns().get(entry.columnId()));
+            isDescending[fields.size()] = entry.isDescending();
+            fields.add(field == rowidField ? TableLayout.ROWID : field);
+            collations.add(entry.collation());
+            uniqueFieldCount += entry.isUnique() ? 1 : 0;
+        }
+        KeyOrder order = KeyOrder.createIndexOrder(collations.toArray(new Collation[0]), isDescending);
+        return new TreeLayout(name, fields, collations, order, uniqueFieldCount);
+    }
+}

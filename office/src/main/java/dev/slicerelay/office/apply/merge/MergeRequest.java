@@ -1,0 +1,24 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.rows.StateTables;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.protocol.Message;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A complete delivery to merge.
+ *
+ * @param schema the local schema, which includes retired tables
+ * @param nextState returns the state to commit, given the number of inserted minus deleted rows
+ * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
+ */
+public record MergeRequest(
+        Schema schema,
+        PendingChanges pending,
+        Iterable<Message.Chunk> chunks,
+        StateTables.StoredState previousState,
+        LongFunction<StateTables.StoredState> nextState,
+        @Nullable SqlAction createSchema) {}

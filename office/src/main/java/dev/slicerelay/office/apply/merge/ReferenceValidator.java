@@ -1,0 +1,222 @@
+package dev.slicerelay.office.apply.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
+import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
+import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.RecordWriter;
+import java.io.IOException;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Proves, on the merged but uncommitted pages, that a delivery leaves no row without its parent. Each referencing value that
+ * the delivery adds must have a parent, and each referenced value that it removes must have no child. Both come sorted from
+ * {@link EntryChanges}, so a check is one ascending pass over the changed keys. Rows that were orphans before do not matter.
+ *
+ * <p>SQLite applies the parent's affinity and collation to a child's value, so the text '7' may reference the integer 7. Children
+ * are therefore looked up in an index only if it has both in common with the parent. Otherwise SQL scans the child table once.
+ */
+final class ReferenceValidator {
+    private final SqlSession session;
+    private final LayoutCatalog catalog;
+    private final Map<String, List<KeyReference>> references;
+    private final Map<String, TableMerge> merges = new HashMap<>();
+    private final List<Check> parentChecks = new ArrayList<>();
+    private final List<Check> childChecks = new ArrayList<>();
+
+    /** The values to look up for one foreign key, in the field order of the tree at its other end. */
+    private record Check(BoundReference key, EntryChanges values) {}
+
+    ReferenceValidator(SqlSession session, LayoutCatalog catalog, Schema schema) {
+        this.session = session;
+        this.catalog = catalog;
+        references = KeyReference.groupByTable(schema, catalog.getForeignKeys());
+    }
+
+    /** Adds the checks of the foreign keys from and to a table, before its first row. */
+    void watchTable(TableMerge merge) throws SQLException {
+        String name = Statements.foldAsciiCase(merge.getLayout().getName().name());
+        merges.put(name, merge);
+        for (KeyReference reference : references.getOrDefault(name, List.of())) {
+            BoundReference key = BoundReference.bindReference(reference, catalog);
+            if (reference.child().name().equals(name)) {
+                parentChecks.add(new Check(key, merge.trackValues(key.childFields(), EntryChanges.Filter.ADDED)));
+            }
+            if (reference.parent().name().equals(name)) {
+                childChecks.add(new Check(key, merge.trackValues(key.parentFields(), EntryChanges.Filter.REMOVED)));
+            }
+        }
+    }
+
+    /**
+     * Must precede the merges. It drops each check whose parents are all delivered or stored, which would otherwise read merged
+     * pages back from the disk. If such a stored parent is deleted, the look-up of its children finds the new ones.
+     */
+    void dropSatisfiedChecks(DatabaseEditor editor) throws IOException {
+        for (int index = parentChecks.size() - 1; index >= 0; index--) {
+            if (isSatisfiedBeforeMerge(parentChecks.get(index), editor)) {
+                parentChecks.remove(index);
+            }
+        }
+    }
+
+    private boolean isSatisfiedBeforeMerge(Check check, DatabaseEditor editor) throws IOException {
+        TableMerge child =
+                requireNonNull(merges.get(check.key().reference().child().name()));
+        TableMerge parent = merges.get(check.key().reference().parent().name());
+        TreeLayout tree = check.key().parentTree();
+        if (parent == null || tree == null || check.key().childTree() == null || !child.isPrepared(check.values())) {
+            return false;
+        }
+        ChangeCursor delivered = parent.getRows().findKeyCursor(tree);
+        if (delivered == null) {
+            return false;
+        }
+        TreeProbe stored = new TreeProbe(editor, catalog, tree);
+        boolean hasDelivered = delivered.advanceChange();
+        for (ValueCursor values = openValues(check, false); values.advanceValue(); ) {
+            int comparison = 1;
+            while (hasDelivered && (comparison = values.compareToKey(delivered, tree)) > 0) {
+                hasDelivered = delivered.advanceChange();
+            }
+            if (comparison == 0 ? delivered.isDelete() : !values.isContainedIn(stored)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Must follow the merges of all tables. */
+    void validateReferences(DatabaseEditor editor) throws IOException, SQLException {
+        for (Check check : parentChecks) {
+            ValueCursor values = openValues(check, false);
+            if (values.advanceValue()) {
+                validateAddedValues(check, values, editor);
+            }
+        }
+        for (Check check : childChecks) {
+            ValueCursor values = openValues(check, true);
+            if (values.advanceValue()) {
+                validateRemovedValues(check, values, editor);
+            }
+        }
+    }
+
+    private static ValueCursor openValues(Check check, boolean isRemoval) throws IOException {
+        return new ValueCursor(
+                check.values().getSorter().openCursor(),
+                check.key().reference().childColumns().size(),
+                isRemoval);
+    }
+
+    private void validateAddedValues(Check check, ValueCursor values, DatabaseEditor editor) throws IOException {
+        TreeProbe parents = new TreeProbe(editor, catalog, requireParentTree(check));
+        do {
+            if (!values.isContainedIn(parents)) {
+                throw new MergeDeclinedException(
+                        check.key().reference().child(),
+                        "would have a row without its parent in table "
+                                + check.key().reference().parent());
+            }
+        } while (values.advanceValue());
+    }
+
+    private void validateRemovedValues(Check check, ValueCursor values, DatabaseEditor editor)
+            throws IOException, SQLException {
+        TreeProbe parents = new TreeProbe(editor, catalog, requireParentTree(check));
+        KeyReference reference = check.key().reference();
+        List<Integer> uniqueFields = requireParentTree(check).getUniqueFields();
+        // The action would run even if another row took over the referenced values.
+        if (reference.hasAction()
+                && !uniqueFields.equals(
+                        requireNonNull(merges.get(reference.parent().name()))
+                                .getRows()
+                                .getKeyFields())) {
+            throw new MergeDeclinedException(
+                    reference.child(), "has a foreign key with an action to table " + reference.parent());
+        }
+        if (check.key().childTree() == null) {
+            scanChildren(check, parents);
+            return;
+        }
+        TreeProbe children = new TreeProbe(editor, catalog, check.key().childTree());
+        do {
+            if (values.isContainedIn(children)
+                    && !parents.containsPrefix(
+                            values.reorderFields(check.key().parentFields(), uniqueFields), uniqueFields.size())) {
+                throw createChildFailure(reference);
+            }
+        } while (values.advanceValue());
+    }
+
+    /** SQL sees the rows from before the merge. It returns the referenced values, each of which must still exist. */
+    private void scanChildren(Check check, TreeProbe parents) throws IOException, SQLException {
+        KeyReference reference = check.key().reference();
+        List<Integer> declaredFields = catalog.getLayout(reference.parent()).findFields(reference.parentColumns());
+        List<Integer> fields = requireParentTree(check).getUniqueFields();
+        // The unary plus removes the child's affinity.
+        String sql = "SELECT "
+                + SqlText.joinEach(
+                        fields,
+                        ", ",
+                        field -> "p."
+                                + SqlText.quoteName(reference.parentColumns().get(declaredFields.indexOf(field))))
+                + " FROM (SELECT DISTINCT "
+                + SqlText.joinRange(
+                        fields.size(),
+                        ", ",
+                        index -> formatDistinctValue(reference.childColumns().get(index), index))
+                + " FROM " + reference.child().toSql() + ") c CROSS JOIN "
+                + reference.parent().toSql() + " p ON "
+                + SqlText.joinRange(
+                        fields.size(),
+                        " AND ",
+                        index -> "p."
+                                + SqlText.quoteName(reference.parentColumns().get(index)) + " = +c.value" + index);
+        RecordWriter writer = new RecordWriter();
+        RecordReader reader = new RecordReader();
+        try (ResultSet result = session.prepareStatement(sql).executeQuery()) {
+            while (result.next()) {
+                writer.startRecord();
+                for (int column = 1; column <= fields.size(); column++) {
+                    SqliteValueCodec.appendObject(writer, result.getObject(column), SqliteAffinity.BLOB);
+                }
+                if (!parents.containsPrefix(Fields.finishRecord(writer, reader), fields.size())) {
+                    throw createChildFailure(reference);
+                }
+            }
+        }
+    }
+
+    /** Keeps values apart that only the child's collation or numeric comparison makes equal. */
+    private static String formatDistinctValue(String column, int index) {
+        String name = SqlText.quoteName(column);
+        return name + " COLLATE BINARY AS value" + index + ", typeof(" + name + ")";
+    }
+
+    private static TreeLayout requireParentTree(Check check) {
+        if (check.key().parentTree() == null) {
+            throw new MergeDeclinedException(
+                    check.key().reference().child(),
+                    "has a foreign key to table " + check.key().reference().parent() + " that only SQL can check");
+        }
+        return check.key().parentTree();
+    }
+
+    private static MergeDeclinedException createChildFailure(KeyReference reference) {
+        return new MergeDeclinedException(
+                reference.child(), "references a row that would leave table " + reference.parent());
+    }
+}

@@ -1,0 +1,100 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.sqlitefile.ChangeSorter;
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.KeyOrder;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.SortSpace;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables and indexes that a first load creates. They must appear in the same commit as their rows, and a merge cannot share
+ * a transaction with SQL. So SQLite executes the DDL in a transaction that is rolled back, and the merge stores the resulting rows
+ * of {@code sqlite_schema} with root pages of its own.
+ */
+final class SchemaCreation {
+    private final List<SchemaRow> createdObjects;
+    private final Map<String, TreeLayout> trees = new HashMap<>();
+    private final LayoutCatalog catalog;
+
+    private record SchemaRow(
+            long rowid,
+            String type,
+            String name,
+            String tableName,
+            int rootPage,
+            @Nullable String sql) {}
+
+    /** Runs {@code createSchema} in the open transaction, which the caller must roll back. */
+    SchemaCreation(Dialect dialect, Schema schema, SqlAction createSchema) throws SQLException {
+        SqlSession session = dialect.getSession();
+        List<SchemaRow> before = readObjects(session);
+        for (Table table : schema.tables()) {
+            if (session.hasRows("SELECT 1 FROM pragma_table_info(?)", table.getDisplayName())
+                    && session.hasRows(
+                            "SELECT 1 FROM " + dialect.getTableName(table).toSql())) {
+                throw new MergeDeclinedException(
+                        dialect.getTableName(table), "has rows from before the first delivery");
+            }
+        }
+        createSchema.run();
+        List<SchemaRow> after = readObjects(session);
+        if (after.size() < before.size() || !after.subList(0, before.size()).equals(before)) {
+            throw new MergeDeclinedException("the first delivery alters an existing table");
+        }
+        createdObjects = after.subList(before.size(), after.size());
+        catalog = new LayoutCatalog(session, dialect.readCatalog());
+        for (Table table : schema.tables()) {
+            for (TreeLayout tree :
+                    catalog.getLayout(dialect.getTableName(table)).listTrees()) {
+                trees.put(tree.name(), tree);
+            }
+        }
+    }
+
+    private static List<SchemaRow> readObjects(SqlSession session) throws SQLException {
+        return session.queryList(
+                "SELECT rowid, type, name, tbl_name, rootpage, sql FROM sqlite_schema ORDER BY rowid",
+                result -> new SchemaRow(
+                        result.getLong(1),
+                        result.getString(2),
+                        result.getString(3),
+                        result.getString(4),
+                        result.getInt(5),
+                        result.getString(6)));
+    }
+
+    /** Returns the catalog with the created objects. Their root pages are valid after {@link #createObjects}. */
+    LayoutCatalog getCatalog() {
+        return catalog;
+    }
+
+    void createObjects(DatabaseEditor editor, SortSpace space) throws IOException {
+        ChangeSorter rows = new ChangeSorter(space, KeyOrder.ROWID);
+        for (SchemaRow object : createdObjects) {
+            TreeLayout tree = trees.get(object.name());
+            if (tree == null) {
+                throw new MergeDeclinedException(
+                        "the first delivery creates the " + object.type() + " " + object.name());
+            }
+            int rootPage = editor.createTree(tree.order());
+            catalog.setRootPage(tree, rootPage);
+            RecordReader row = Fields.createRecord(Arrays.<@Nullable Object>asList(
+                    object.type(), object.name(), object.tableName(), rootPage, object.sql()));
+            rows.addRow(object.rowid(), row.getBytes(), row.getOffset(), row.getLength());
+        }
+        editor.mergeChanges(DatabaseEditor.SCHEMA_ROOT_PAGE_NUMBER, KeyOrder.ROWID, rows.openCursor(), 0, null);
+        editor.incrementSchemaCookie();
+    }
+}

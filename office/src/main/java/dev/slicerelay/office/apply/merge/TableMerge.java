@@ -1,0 +1,260 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.ChangeListener;
+import dev.slicerelay.sqlitefile.ChangeSorter;
+import dev.slicerelay.sqlitefile.Collation;
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.DuplicateKeyException;
+import dev.slicerelay.sqlitefile.KeyOrder;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.RecordWriter;
+import dev.slicerelay.sqlitefile.SortSpace;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the changes of one table, and then merges them into its b-tree and those of its indexes. Not thread-safe.
+ *
+ * <p>The caller supplies some fields of each row. The others are <em>local</em>: a stored row keeps them, and a new row gets
+ * their defaults or saved values.
+ *
+ * <p>Index entries are <em>prepared</em>, which means added and sorted before the write lock is taken, if they depend only on
+ * supplied fields. Under the lock, the merge of the table then adds only the changes that the stored rows imply. That is
+ * exact because the last change of an entry wins, and because adding an existing entry has no effect. It would not be if a row
+ * were superseded within the delivery, so the prepared entries are then discarded.
+ */
+final class TableMerge implements ChangeListener {
+    /** An update seldom changes an entry, so preparing many would rewrite index pages needlessly. */
+    private static final int MAX_PREPARED_UPDATE_COUNT = 4096;
+
+    private final TableLayout layout;
+    private final SortSpace space;
+    private final RowChanges rows;
+    private final LocalFields localFields;
+    private final boolean hasRowid;
+    private final int[] notNullFields;
+    private final RecordWriter entryBuffer = new RecordWriter();
+    private final RecordReader newRow = new RecordReader();
+    // The layout's indexes come first. These are arrays because the loops over them run for each row.
+    private EntryChanges[] allProjections = {};
+    private EntryChanges[] preparedProjections = {};
+    private EntryChanges[] unpreparedProjections = {};
+    private boolean isInsertPrepared;
+    private long announcedUpdateCount;
+    private long insertCount;
+    private long updateCount;
+    private long deleteCount;
+
+    TableMerge(TableLayout layout, RowChanges rows, LocalFields localFields, SortSpace space) {
+        this.layout = layout;
+        this.rows = rows;
+        this.localFields = localFields;
+        this.space = space;
+        hasRowid = layout.tree().isKeyedByRowid();
+        List<Integer> required = new ArrayList<>();
+        for (int field = 0; field < layout.fields().size(); field++) {
+            if (field != layout.rowidField()
+                    && !localFields.isLocal(field)
+                    && (layout.fields().get(field).notNull()
+                            || rows.getKeyFields().contains(field))) {
+                required.add(field);
+            }
+        }
+        notNullFields = Fields.toArray(required);
+        for (TreeLayout index : layout.indexes()) {
+            addProjection(index.fields(), index.order(), EntryChanges.Filter.ALL);
+        }
+    }
+
+    TableLayout getLayout() {
+        return layout;
+    }
+
+    RowChanges getRows() {
+        return rows;
+    }
+
+    LocalFields getLocalFields() {
+        return localFields;
+    }
+
+    /** Returns entries that start with the values of {@code fields} that the merge adds or removes. Must precede all rows. */
+    EntryChanges trackValues(List<Integer> fields, EntryChanges.Filter filter) {
+        for (EntryChanges projection : allProjections) {
+            if (projection.providesValues(fields, filter)) {
+                return projection;
+            }
+        }
+        List<Integer> entryFields = new ArrayList<>(fields);
+        if (hasRowid) {
+            // The sorter is fastest with an integer followed by a rowid.
+            entryFields.add(TableLayout.ROWID);
+        }
+        Collation[] collations = new Collation[entryFields.size()];
+        Arrays.fill(collations, Collation.BINARY);
+        addProjection(entryFields, KeyOrder.createIndexOrder(collations, new boolean[collations.length]), filter);
+        return allProjections[allProjections.length - 1];
+    }
+
+    /** Returns whether {@code projection} has all its added entries before the merge. Must follow {@link #sortChanges}. */
+    boolean isPrepared(EntryChanges projection) {
+        return Arrays.asList(preparedProjections).contains(projection);
+    }
+
+    private void addProjection(List<Integer> fields, KeyOrder order, EntryChanges.Filter filter) {
+        EntryChanges projection = new EntryChanges(fields, order, filter, space, entryBuffer);
+        allProjections = appendProjection(allProjections, projection);
+        if (filter == EntryChanges.Filter.REMOVED) {
+            return;
+        }
+        if (rows.hasHiddenRowid() || localFields.isAnyLocal(fields)) {
+            unpreparedProjections = appendProjection(unpreparedProjections, projection);
+        } else {
+            preparedProjections = appendProjection(preparedProjections, projection);
+        }
+    }
+
+    private static EntryChanges[] appendProjection(EntryChanges[] array, EntryChanges projection) {
+        EntryChanges[] result = Arrays.copyOf(array, array.length + 1);
+        result[array.length] = projection;
+        return result;
+    }
+
+    /** Precedes the rows of a chunk, so that an ineligible delivery is declined before it takes the write lock. */
+    void announceRows(Operation operation, int rowCount) {
+        requireOperation(operation, rowCount);
+        announcedUpdateCount += operation == Operation.UPDATE ? rowCount : 0;
+        if (announcedUpdateCount > MAX_PREPARED_UPDATE_COUNT) {
+            discardPreparedEntries();
+        }
+    }
+
+    /** Inserts or updates a row, which has the defaults in its local fields. {@code rowid} is ignored unless it is the key. */
+    void putRow(long rowid, RecordReader row) throws IOException {
+        for (int field : notNullFields) {
+            if (row.isNull(field)) {
+                throw new MergeDeclinedException(
+                        layout.getName(),
+                        "refuses NULL in column " + layout.fields().get(field).name());
+            }
+        }
+        rows.putRow(rowid, row);
+        for (EntryChanges projection : preparedProjections) {
+            projection.addEntry(rowid, row);
+        }
+    }
+
+    /** Does the work that needs no page of the database. Must follow the last row. */
+    void sortChanges() throws IOException {
+        if (rows.sortChanges()) {
+            discardPreparedEntries();
+        }
+        for (EntryChanges projection : preparedProjections) {
+            projection.getSorter().sortChanges();
+        }
+    }
+
+    private void discardPreparedEntries() {
+        for (EntryChanges projection : preparedProjections) {
+            projection.discardChanges();
+            unpreparedProjections = appendProjection(unpreparedProjections, projection);
+        }
+        preparedProjections = new EntryChanges[0];
+    }
+
+    /** Merges the table and its indexes, and returns the number of inserted minus deleted rows. */
+    long mergeChanges(DatabaseEditor editor, LayoutCatalog catalog) throws IOException, SQLException {
+        isInsertPrepared = !localFields.readSavedKeys() && unpreparedProjections.length == 0;
+        editor.mergeChanges(
+                catalog.getRootPage(layout.tree()), layout.tree().order(), rows.openCursor(editor, catalog), 0, this);
+        rows.discardChanges();
+        // An update of a missing row has become an insert, and an insert of a stored row an update.
+        requireOperation(Operation.INSERT, insertCount);
+        requireOperation(Operation.UPDATE, updateCount);
+        requireOperation(Operation.DELETE, deleteCount);
+        for (int position = 0; position < layout.indexes().size(); position++) {
+            TreeLayout index = layout.indexes().get(position);
+            ChangeSorter entries = allProjections[position].getSorter();
+            try {
+                if (!entries.isEmpty()) {
+                    editor.mergeChanges(
+                            catalog.getRootPage(index),
+                            index.order(),
+                            entries.openCursor(),
+                            index.uniqueFieldCount(),
+                            null);
+                }
+            } catch (DuplicateKeyException _) {
+                throw new MergeDeclinedException(
+                        layout.getName(), "would have a duplicate in the unique index " + index.name());
+            }
+        }
+        return insertCount - deleteCount;
+    }
+
+    private void requireOperation(Operation operation, long rowCount) {
+        String reason = layout.declineReasons().get(operation);
+        if (reason == null && operation == Operation.INSERT) {
+            reason = localFields.getInsertDeclineReason();
+        }
+        if (reason != null && rowCount > 0) {
+            throw new MergeDeclinedException(layout.getName(), reason);
+        }
+    }
+
+    @Override
+    public @Nullable RecordWriter acceptChange(ChangeCursor change, @Nullable RecordReader oldRecord)
+            throws IOException {
+        if (oldRecord == null) {
+            if (change.isDelete()) {
+                return null;
+            }
+            insertCount++;
+            return isInsertPrepared ? null : insertRow(change);
+        }
+        long rowid = hasRowid ? change.getRowid() : 0;
+        RecordReader oldRow = localFields.completeRecord(oldRecord);
+        if (!change.isDelete()) {
+            return updateRow(rowid, oldRow, change);
+        }
+        deleteCount++;
+        if (!hasRowid) {
+            rows.requireIdenticalKey(change, oldRow);
+        }
+        localFields.saveValues(rowid, oldRow);
+        for (EntryChanges projection : allProjections) {
+            projection.removeEntry(rowid, oldRow);
+        }
+        return null;
+    }
+
+    private @Nullable RecordWriter insertRow(ChangeCursor change) throws IOException {
+        long rowid = hasRowid ? change.getRowid() : 0;
+        RecordWriter restored = localFields.restoreValues(rowid, Fields.readChange(change, newRow));
+        if (restored != null) {
+            Fields.finishRecord(restored, newRow);
+        }
+        for (EntryChanges projection : unpreparedProjections) {
+            projection.addEntry(rowid, newRow);
+        }
+        return restored;
+    }
+
+    private @Nullable RecordWriter updateRow(long rowid, RecordReader oldRow, ChangeCursor change) throws IOException {
+        updateCount++;
+        RecordWriter combined = localFields.preserveValues(oldRow, Fields.readChange(change, newRow));
+        if (combined != null) {
+            Fields.finishRecord(combined, newRow);
+        }
+        for (EntryChanges projection : allProjections) {
+            projection.replaceEntry(rowid, oldRow, newRow);
+        }
+        return combined;
+    }
+}

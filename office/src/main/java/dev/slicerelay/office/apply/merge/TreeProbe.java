@@ -1,0 +1,27 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.sqlitefile.DatabaseEditor;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.TreeCursor;
+import java.io.IOException;
+
+/** Tests whether the b-tree of a table or an index has a key that starts with given values. */
+final class TreeProbe {
+    private final TreeCursor cursor;
+    private final boolean isKeyedByRowid;
+
+    TreeProbe(DatabaseEditor editor, LayoutCatalog catalog, TreeLayout tree) throws IOException {
+        cursor = editor.openCursor(catalog.getRootPage(tree), tree.order());
+        isKeyedByRowid = tree.isKeyedByRowid();
+    }
+
+    boolean containsInteger(long value) throws IOException {
+        return isKeyedByRowid ? cursor.seekRowid(value) : cursor.seekInteger(value);
+    }
+
+    boolean containsPrefix(RecordReader key, int fieldCount) throws IOException {
+        return isKeyedByRowid
+                ? key.isInteger(0) && cursor.seekRowid(key.getInteger(0))
+                : cursor.seekPrefix(key, fieldCount);
+    }
+}

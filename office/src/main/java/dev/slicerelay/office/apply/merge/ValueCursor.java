@@ -1,0 +1,67 @@
+package dev.slicerelay.office.apply.merge;
+
+import dev.slicerelay.sqlitefile.ChangeCursor;
+import dev.slicerelay.sqlitefile.RecordReader;
+import dev.slicerelay.sqlitefile.RecordWriter;
+import java.io.IOException;
+import java.util.List;
+
+/** Visits the leading fields of the added or of the removed entries. It skips values with a NULL, and repeated integers. */
+final class ValueCursor {
+    private final ChangeCursor changes;
+    private final int fieldCount;
+    private final boolean isRemoval;
+    private final RecordReader entry = new RecordReader();
+    private final RecordReader key = new RecordReader();
+    private boolean isInteger;
+    private long integerValue;
+
+    ValueCursor(ChangeCursor changes, int fieldCount, boolean isRemoval) {
+        this.changes = changes;
+        this.fieldCount = fieldCount;
+        this.isRemoval = isRemoval;
+    }
+
+    boolean advanceValue() throws IOException {
+        while (changes.advanceChange()) {
+            if (changes.isDelete() != isRemoval) {
+                continue;
+            }
+            if (fieldCount == 1 && changes.isIntegerEntry()) {
+                if (!isInteger || changes.getIntegerValue() != integerValue) {
+                    isInteger = true;
+                    integerValue = changes.getIntegerValue();
+                    return true;
+                }
+            } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount)) {
+                isInteger = false;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Compares the value with the key of a change to the table {@code tree}. Only an integer can equal a rowid. */
+    int compareToKey(ChangeCursor change, TreeLayout tree) throws IOException {
+        if (tree.isKeyedByRowid()) {
+            return isInteger ? Long.compare(integerValue, change.getRowid()) : 1;
+        }
+        return tree.order()
+                .compareRecords(Fields.readChange(changes, entry), Fields.readChange(change, key), fieldCount);
+    }
+
+    /** Returns the value, which consists of {@code fields}, as a record in the order of {@code targetFields}. */
+    RecordReader reorderFields(List<Integer> fields, List<Integer> targetFields) throws IOException {
+        Fields.readChange(changes, entry);
+        RecordWriter writer = new RecordWriter();
+        writer.startRecord();
+        for (Integer field : targetFields) {
+            writer.appendField(entry, fields.indexOf(field));
+        }
+        return Fields.finishRecord(writer, key);
+    }
+
+    boolean isContainedIn(TreeProbe tree) throws IOException {
+        return isInteger ? tree.containsInteger(integerValue) : tree.containsPrefix(entry, fieldCount);
+    }
+}

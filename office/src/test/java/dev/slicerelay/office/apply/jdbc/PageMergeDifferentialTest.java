@@ -1,0 +1,105 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.protocol.Message;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Applies the same random deliveries and local statements to an office that merges pages and to one that uses SQL. */
+class PageMergeDifferentialTest {
+    private static final int DELIVERY_COUNT = 10;
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("slicerelay.mergeSeeds", 16));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void mergeStoresWhatSqlStores(int seed, @TempDir Path directory) throws SQLException {
+        RandomGenerator random = new SplittableRandom(seed);
+        RandomSlice slice = new RandomSlice(random);
+        RandomLocalAdditions additions = new RandomLocalAdditions(random, slice);
+        List<String> initialStatements = additions.listInitialStatements();
+        try (TestOffice merged = openOffice(directory.resolve("merged.db"), initialStatements, 0);
+                TestOffice reference =
+                        openOffice(directory.resolve("sql.db"), initialStatements, OfficeDatabases.NO_PAGE_MERGE)) {
+            merged.setSchema(slice.getSchema());
+            reference.setSchema(slice.getSchema());
+            boolean isRestricted = false;
+            for (int delivery = 0; delivery < DELIVERY_COUNT; delivery++) {
+                List<Message.Chunk> chunks = new ArrayList<>();
+                do {
+                    chunks.addAll(merged.encodeChanges(slice.changeRows(random.nextBoolean() ? 400 : 8)));
+                } while (!isRestricted && random.nextInt(4) == 0);
+                merged.deliverChunks(chunks);
+                reference.deliverChunks(chunks);
+
+                if (!isRestricted) {
+                    assertThat(merged.findMergeWarning())
+                            .as("delivery %d", delivery)
+                            .isEmpty();
+                }
+                assertSameContent(merged, reference, delivery);
+
+                List<String> statements = new ArrayList<>();
+                for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+                    statements.addAll(additions.drawCompatibleStatements());
+                }
+                if (seed % 2 == 1 && random.nextInt(3) == 0) {
+                    statements.addAll(additions.drawRestrictingStatements());
+                    isRestricted = true;
+                }
+                merged.executeSql(statements.toArray(String[]::new));
+                reference.executeSql(statements.toArray(String[]::new));
+                if (random.nextInt(10) == 0) {
+                    merged.restartOffice();
+                    reference.restartOffice();
+                }
+            }
+        }
+    }
+
+    private static TestOffice openOffice(Path file, List<String> initialStatements, long minMergedRowCount)
+            throws SQLException {
+        SqliteSessions.openSession(file.toString(), initialStatements.toArray(String[]::new))
+                .close();
+        return new TestOffice(TestOffice.Engine.SQLITE, file.toString(), minMergedRowCount);
+    }
+
+    private static void assertSameContent(TestOffice merged, TestOffice reference, int delivery) throws SQLException {
+        assertThat(merged.queryRows("PRAGMA integrity_check"))
+                .as("delivery %d", delivery)
+                .containsExactly("ok");
+        List<String> queries = new ArrayList<>(reference.queryRows("""
+                SELECT 'SELECT ' || group_concat(format('quote(%s), hex(%s)', c.name, c.name)) || ' FROM ' || t.name
+                FROM sqlite_schema t, pragma_table_info(t.name) c
+                WHERE t.type = 'table' AND (t.name, c.name) <> ('_slicerelay_exception', 'id')
+                GROUP BY t.name"""));
+        queries.add("SELECT type, name, tbl_name, sql FROM sqlite_schema");
+        for (String query : queries) {
+            List<String> actual = merged.queryRows(query);
+            List<String> expected = reference.queryRows(query);
+            Collections.sort(actual);
+            Collections.sort(expected);
+            for (int index = 0; index < Math.min(actual.size(), expected.size()); index++) {
+                assertThat(actual.get(index))
+                        .as("delivery %d: %s", delivery, query)
+                        .isEqualTo(expected.get(index));
+            }
+            assertThat(actual.size()).as("delivery %d: %s", delivery, query).isEqualTo(expected.size());
+        }
+        assertThat(reference.getDatabase().getReport().warnings())
+                .isSubsetOf(merged.getDatabase().getReport().warnings());
+    }
+}

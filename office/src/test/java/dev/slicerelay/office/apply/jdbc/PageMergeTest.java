@@ -1,0 +1,234 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.protocol.Message;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which deliveries are page merges, and what SQL does with the others. */
+class PageMergeTest {
+    private TestOffice office;
+
+    @BeforeEach
+    void openOffice(@TempDir Path directory) throws SQLException {
+        office = new TestOffice(
+                TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), 0);
+    }
+
+    @AfterEach
+    void closeOffice() throws SQLException {
+        try (TestOffice closed = office) {
+            assertThat(closed.queryRows("PRAGMA integrity_check")).containsExactly("ok");
+        }
+    }
+
+    private void loadShop() {
+        assertMerged(
+                "+kind|1|tools|null",
+                "+product|1|a|saw|1",
+                "+product|2|b|axe|1",
+                "+product|7|c|awl|1",
+                "+price|1|1|9.50",
+                "+label|1|b");
+    }
+
+    private void assertMerged(String... changes) {
+        office.deliverChanges(changes);
+        assertThat(office.findMergeWarning()).isEmpty();
+    }
+
+    private void assertDeclined(String reason, String... changes) {
+        office.deliverChanges(changes);
+        assertThat(office.findMergeWarning().orElse("merged")).contains(reason);
+    }
+
+    @Test
+    void firstLoadCreatesTablesInTheCommitOfItsRows() throws SQLException {
+        List<Message.Chunk> chunks = office.encodeChanges(List.of("+kind|1|tools|null", "+product|1|a|saw|1"));
+        List<String> visibleTables = new ArrayList<>();
+
+        office.deliverChunks(runBeforeReading(
+                chunks,
+                () -> visibleTables.addAll(
+                        office.queryRows("SELECT count(*) FROM sqlite_schema WHERE name = 'kind'"))));
+
+        assertThat(visibleTables).containsExactly("0");
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.getDatabase().getReport().auditRequested()).isFalse();
+        office.restartOffice();
+        assertThat(office.getDatabase().getSchema()).isEqualTo(TestSchemas.SHOP);
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+        assertThat(office.queryRows("SELECT name FROM product WHERE code = 'a'"))
+                .containsExactly("saw");
+    }
+
+    @Test
+    void localWriterIsNotBlockedWhileRowsArePreparedAndKeepsItsValue() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "ALTER TABLE product ADD COLUMN shelf TEXT",
+                "CREATE INDEX by_shelf ON product (shelf)",
+                "PRAGMA busy_timeout = 0");
+
+        office.deliverChunks(runBeforeReading(
+                office.encodeChanges(List.of("~product|1|a|jigsaw|1")),
+                () -> office.executeSql("UPDATE product SET shelf = 'A' || id")));
+
+        assertThat(office.findMergeWarning()).isEmpty();
+        assertThat(office.queryRows("SELECT name FROM product WHERE shelf = 'A1'"))
+                .containsExactly("jigsaw");
+    }
+
+    @Test
+    void indexCreatedWhileRowsArePreparedDeclinesTheMerge() throws SQLException {
+        loadShop();
+
+        office.deliverChunks(runBeforeReading(
+                office.encodeChanges(List.of("+product|3|d|file|1")),
+                () -> office.executeSql("CREATE INDEX IF NOT EXISTS by_name ON product (name)")));
+
+        assertThat(office.findMergeWarning().orElseThrow()).contains("schema");
+        assertThat(office.queryRows("SELECT id FROM product INDEXED BY by_name WHERE name = 'file'"))
+                .containsExactly("3");
+    }
+
+    private static Iterable<Message.Chunk> runBeforeReading(List<Message.Chunk> chunks, SqlAction action) {
+        return () -> {
+            try {
+                action.run();
+            } catch (SQLException e) {
+                throw new AssertionError(e);
+            }
+            return chunks.iterator();
+        };
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            CREATE TRIGGER audit AFTER INSERT ON product BEGIN SELECT 1; END  @ a trigger on INSERT
+            CREATE INDEX short ON product (name) WHERE id < 5                 @ the index short
+            CREATE INDEX folded ON product (lower(name))                      @ the index folded
+            ALTER TABLE product ADD COLUMN stock INTEGER CHECK (stock > 0)    @ CHECK
+            ALTER TABLE product ADD COLUMN twice AS (id * 2)                  @ the generated column twice
+            """)
+    void localDefinitionCostsTheMergeOnlyOfItsOwnTable(String statement, String reason) throws SQLException {
+        loadShop();
+        office.executeSql(statement);
+
+        assertMerged("+price|2|2|1.00", "-label|1");
+        assertDeclined(reason, "+product|3|d|file|1");
+
+        assertThat(office.queryRows("SELECT name FROM product WHERE id = 3")).containsExactly("file");
+    }
+
+    @Test
+    void triggerCountsForTheOperationThatTheStoredRowImplies() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE arrival (id)",
+                "CREATE TRIGGER audit AFTER INSERT ON product BEGIN INSERT INTO arrival VALUES (new.id); END");
+
+        assertMerged("~product|1|a|jigsaw|1", "-product|7");
+        assertDeclined("a trigger on INSERT", "~product|7|c|awl|1");
+
+        assertThat(office.queryRows("SELECT id FROM arrival")).containsExactly("7");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            +price|2|99|1.00    @ without its parent in table product @ HELD price|2
+            ~price|1|99|9.50    @ without its parent in table product @ HELD price|1
+            +label|2|missing    @ without its parent in table product @ HELD label|2
+            +kind|2|nails|3     @ without its parent in table kind    @ HELD kind|2
+            -product|1          @ table price references              @ RETAINED product|1
+            ~product|2|z|axe|1  @ table label references              @ RETAINED product|2
+            +product|3|a|file|1 @ a duplicate in the unique index     @ PARKED product|3
+            """)
+    void violationIsLeftToSql(String change, String reason, String exception) throws SQLException {
+        loadShop();
+
+        assertDeclined(reason, change, "+kind|9|paint|null");
+
+        assertThat(office.listExceptions()).containsExactly(exception);
+        assertThat(office.queryRows("SELECT name FROM kind WHERE id = 9")).containsExactly("paint");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @Test
+    void swappedUniqueValuesAndCyclesAreMerged() throws SQLException {
+        loadShop();
+
+        assertMerged("~product|1|b|saw|1", "~product|2|a|axe|1", "+store|1|north|1", "+staff|1|ann|1");
+
+        assertThat(office.queryRows("SELECT p.name FROM label JOIN product p USING (code)"))
+                .containsExactly("saw");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "TEXT UNIQUE", "INTEGER", "INTEGER UNIQUE", "INTEGER PRIMARY KEY"})
+    void localChildRetainsItsParentWhateverItsAffinity(String type) throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE sale (product_id " + type + " REFERENCES product ON DELETE CASCADE)",
+                "INSERT INTO sale VALUES ('7')");
+
+        assertMerged("-price|1", "-product|1");
+        assertDeclined("table sale references", "-product|7");
+
+        assertThat(office.queryRows("SELECT product_id FROM sale")).containsExactly("7");
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
+    }
+
+    @Test
+    void exceptionCostsTheMergeOnlyOfTheRowsThatItInvolves() {
+        loadShop();
+        office.deliverChanges("~product|7|a|awl|1", "+price|5|50|1.00");
+        office.restartOffice();
+
+        assertMerged("+product|3|d|file|1", "+price|2|3|2.00", "-price|1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|5");
+
+        assertDeclined("parked, held or retained", "+price|3|7|1.00");
+        assertDeclined("parked, held or retained", "+product|50|e|vise|1");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|7", "HELD price|3");
+        assertDeclined("parked, held or retained", "~product|7|f|awl|1");
+        assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @Test
+    void deleteOfAKeyDoesNotHitTheEqualKeyThatReplacedIt() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("reading: id double precision; name text"));
+        assertMerged("+reading|0|zero", "+reading|1|one");
+        assertMerged("-reading|1");
+
+        assertDeclined("compare equal", "+reading|-0|negative", "-reading|0");
+
+        assertThat(office.queryRows("SELECT name FROM reading")).containsExactly("negative");
+    }
+
+    @Test
+    void notNullAndVaryingDefaultsOfAnExistingTableAreRespected() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", "tag: id bigint"));
+        office.executeSql(
+                "CREATE TABLE item (id INTEGER PRIMARY KEY DESC, name TEXT NOT NULL, seen_at DEFAULT CURRENT_TIMESTAMP)",
+                "CREATE TABLE tag (id INTEGER PRIMARY KEY, nonce DEFAULT (randomblob(16)))");
+
+        assertMerged("+item|1|saw");
+        assertDeclined("refuses NULL in column name", "+item|2|null");
+        assertDeclined("the local column nonce", "+tag|1", "+tag|2");
+
+        assertThat(office.queryRows("SELECT id, seen_at > '2020' FROM item")).containsExactly("1|1");
+        assertThat(office.queryRows("SELECT count(DISTINCT nonce) FROM tag")).containsExactly("2");
+    }
+}
