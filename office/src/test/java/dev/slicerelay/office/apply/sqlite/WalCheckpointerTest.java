@@ -47,7 +47,7 @@ class WalCheckpointerTest {
         for (SqlSession reader : readers) {
             reader.close();
         }
-        log.closeWriter();
+        log.closeWriter(() -> {});
     }
 
     @ParameterizedTest
