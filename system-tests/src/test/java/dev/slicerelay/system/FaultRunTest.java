@@ -37,6 +37,7 @@ class FaultRunTest {
             assertThat(exitStatus)
                     .as(FileTrees.readText(output.resolve("result.txt")))
                     .isZero();
+            assertThat(FileTrees.readText(output.resolve("result.txt"))).containsPattern("[1-9][0-9,]* +page merges");
         }
     }
 }

@@ -27,6 +27,8 @@ final class DirectoryOptions {
     }
 
     LocalCluster createCluster(Database source) {
-        return LocalCluster.create(Launcher.fromSystemProperty(), source, getDataDirectory(), outputDirectory);
+        // The deliveries of a scenario are far smaller than the default size of a page merge.
+        Launcher launcher = Launcher.fromSystemProperty().withJavaOption("-Dslicerelay.minMergedRows=1");
+        return LocalCluster.create(launcher, source, getDataDirectory(), outputDirectory);
     }
 }

@@ -49,12 +49,13 @@ final class ObservedOffices implements AutoCloseable {
         return requireNonNull(observers.get(office));
     }
 
-    /** Starts an office. The second of every three uses PostgreSQL, and the others SQLite. */
+    /** Starts an office. The second of every three uses PostgreSQL, and the others SQLite. The third of six never merges pages. */
     OfficeProcess startOffice(String officeId, List<String> relayAddresses) {
         Database database = observers.size() % 3 == 1
                 ? openPostgresDatabase("office_" + observers.size())
                 : cluster.createOfficeDatabase(officeId, DatabaseKind.SQLITE);
-        OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses);
+        String[] options = observers.size() % 6 == 2 ? new String[] {"--no-page-merge"} : new String[0];
+        OfficeProcess office = cluster.startOffice(officeId, database, relayAddresses, options);
         observers.put(
                 office, new OfficeObserver(database, getObservationLog(officeId, report), MAX_OBSERVATION_INTERVAL));
         return office;
@@ -99,6 +100,7 @@ final class ObservedOffices implements AutoCloseable {
         checkConvergence();
         observers.values().forEach(OfficeObserver::close);
         observers.keySet().forEach(office -> checkHistory(sources, office.getOfficeId(), report));
+        observers.keySet().stream().filter(office -> office.getDatabase().isSqlite()).forEach(this::checkSqliteFile);
         observers.keySet().forEach(this::checkFinalState);
         String exceptions = cluster.runCommand("parked", "list", "--json").requireSuccess();
         if (!ResolvedRules.parseYaml(exceptions).isEmpty()) {
@@ -114,6 +116,16 @@ final class ObservedOffices implements AutoCloseable {
         checkResult.violations().forEach(report::addFailure);
         if (checkResult.stateCount() < 2) {
             report.addFailure("The observer saw no change at office " + officeId);
+        }
+    }
+
+    /** Observers read no index and no free page, which a page merge also writes. */
+    private void checkSqliteFile(OfficeProcess office) {
+        report.addCount("page merges", office.readLog().lines().filter(line -> line.contains(" as a page merge ")).count());
+        List<String> problems = office.getDatabase().queryRows("PRAGMA integrity_check(8)");
+        if (!problems.equals(List.of("ok"))) {
+            report.addCount("office states in violation", 1);
+            report.addFailure("The file of office " + office.getOfficeId() + " is corrupt: " + problems);
         }
     }
 

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss before any sync, or after any delivery, leaves a whole delivery that is no older than the last acknowledged. */
 class PowerLossTest {
@@ -34,14 +35,16 @@ class PowerLossTest {
         disk = new PowerLossDisk(directory, parent.resolve("links"));
     }
 
-    @Test
-    void keepsEveryAcknowledgedDelivery() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {OfficeDatabases.NO_PAGE_MERGE, 0})
+    void keepsEveryAcknowledgedDelivery(long minMergedRowCount) throws Exception {
         FileOperations.setSyncListener(this::recordSync);
         try (SqliteSyncInterceptor _ = new SqliteSyncInterceptor(this::recordSync);
                 TestOffice office = new TestOffice(
-                        TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString())) {
+                        TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
             for (int round = 0; round < 30; round++) {
                 office.deliverChanges(createChanges());
+                assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on"))).isEmpty();
                 acknowledgedHorizon++;
                 writeImage();
                 if (round % 7 == 6) {

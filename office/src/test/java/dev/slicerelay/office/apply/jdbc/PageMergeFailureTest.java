@@ -1,0 +1,172 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.CHECK;
+import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.deliverNext;
+import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.getHorizon;
+import static dev.slicerelay.office.apply.jdbc.NumberedDeliveries.openOffice;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kills and I/O errors during merged deliveries. */
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+class PageMergeFailureTest {
+    private static final int KILL_COUNT = Integer.getInteger("slicerelay.killCount", 2);
+    private static final String SELL = "INSERT INTO sale VALUES (randomblob(5000))";
+
+    private final Path file;
+
+    PageMergeFailureTest(@TempDir Path directory) throws SQLException {
+        file = directory.resolve("office.db");
+        try (TestOffice office = openOffice(file)) {
+            assertThat(deliverNext(office)).isTrue();
+            office.executeSql("CREATE TABLE sale (receipt BLOB UNIQUE)");
+        }
+    }
+
+    @Test
+    void repeatsTheDeliveryAfterAFailedSync() throws SQLException {
+        try (TestOffice office = openOffice(file)) {
+            FileOperations.setSyncListener(_ -> {
+                throw new UncheckedIOException(new IOException("sync failed"));
+            });
+            try {
+                assertThatThrownBy(() -> deliverNext(office)).hasMessageContaining("sync failed");
+            } finally {
+                FileOperations.setSyncListener(_ -> {});
+            }
+            assertContinuesFrom(office, 1);
+        }
+    }
+
+    @Test
+    void recoversACommitThatWasSyncedButNotPublished() throws Exception {
+        haltAfterSync();
+        try (TestOffice office = openOffice(file)) {
+            assertContinuesFrom(office, 2);
+        }
+    }
+
+    @Test
+    void neverRecoversAnUnpublishedCommitAfterReportingTheEarlierPosition() throws Exception {
+        try (SqlSession application = SqliteSessions.openSession(file.toString(), SELL)) {
+            haltAfterSync();
+            assertThat(readCheckedHorizon(application)).isOne();
+            try (TestOffice office = openOffice(file)) {
+                assertThat(getHorizon(office)).isOne();
+                Path copy = Files.copy(file, file.resolveSibling("copy.db"));
+                Files.copy(Path.of(file + "-wal"), Path.of(copy + "-wal"));
+                try (TestOffice recovered = openOffice(copy)) {
+                    assertContinuesFrom(recovered, 1);
+                }
+                assertContinuesFrom(office, 1);
+            }
+        }
+    }
+
+    @Test
+    void keepsAcknowledgedDeliveriesAndLocalRowsWhenKilled() throws Exception {
+        Random random = new Random(1);
+        try (SqlSession application = SqliteSessions.openSession(file.toString())) {
+            for (int round = 1; round <= KILL_COUNT; round++) {
+                application.executeSql(SELL);
+                int acknowledgedHorizon;
+                try (ChildProcess office = ChildProcess.startProcess(createCommand("continue"))) {
+                    acknowledgedHorizon = Integer.parseInt(office.readReply());
+                    awaitWalWrite(office);
+                    Thread.sleep(random.nextInt(10));
+                }
+                assertThat(readCheckedHorizon(application)).isGreaterThanOrEqualTo(acknowledgedHorizon);
+                assertThat(application.queryLong("SELECT count(*) FROM sale")).isEqualTo(round);
+            }
+        }
+    }
+
+    private void awaitWalWrite(ChildProcess office) throws IOException, InterruptedException {
+        Path wal = Path.of(file + "-wal");
+        Object modificationTime = Files.getLastModifiedTime(wal);
+        while (Files.getLastModifiedTime(wal).equals(modificationTime)) {
+            assertThat(office.process().isAlive()).isTrue();
+            Thread.sleep(1);
+        }
+    }
+
+    /** A file size limit of 5 MB makes a write fail halfway, as a full disk does. */
+    @Test
+    void keepsItsPositionWhenTheWalCannotGrow() throws Exception {
+        List<String> command = createCommand("continue");
+        command.addAll(0, List.of("sh", "-c", "ulimit -f 10000 && exec \"$@\"", "sh"));
+        int horizon = 1;
+        try (ChildProcess office = ChildProcess.startProcess(command)) {
+            String reply = office.readReply();
+            for (; reply.matches("[0-9]+"); reply = office.readReply()) {
+                horizon = Integer.parseInt(reply);
+            }
+            assertThat(reply).startsWith("failed at " + horizon + ":").containsAnyOf("I/O error", "File too large");
+        }
+        try (TestOffice office = openOffice(file)) {
+            assertContinuesFrom(office, horizon);
+        }
+    }
+
+    private void haltAfterSync() throws IOException, InterruptedException {
+        try (ChildProcess office = ChildProcess.startProcess(createCommand("halt"))) {
+            assertThat(office.readReply()).isEqualTo("exited");
+            assertThat(office.process().waitFor()).isEqualTo(OfficeMain.HALT_STATUS);
+        }
+    }
+
+    private List<String> createCommand(String actionAfterSync) {
+        return ChildProcess.createJavaCommand(OfficeMain.class, file.toString(), actionAfterSync);
+    }
+
+    private static long readCheckedHorizon(SqlSession session) throws SQLException {
+        assertThat(session.queryList(CHECK, result -> result.getString(1))).containsExactly("ok");
+        return session.queryLong("SELECT horizon FROM _slicerelay_state");
+    }
+
+    private static void assertContinuesFrom(TestOffice office, int horizon) throws SQLException {
+        assertThat(getHorizon(office)).isEqualTo(horizon);
+        assertThat(office.queryRows(CHECK)).containsExactly("ok");
+        assertThat(deliverNext(office)).isTrue();
+        assertThat(office.queryRows(CHECK)).containsExactly("ok");
+    }
+
+    /** Applies deliveries until one fails, and prints the horizon of each. */
+    static final class OfficeMain {
+        static final int HALT_STATUS = 9;
+
+        private OfficeMain() {}
+
+        static void main(String[] arguments) throws SQLException {
+            try (TestOffice office = openOffice(Path.of(arguments[0]))) {
+                if (arguments[1].equals("halt")) {
+                    FileOperations.setSyncListener(_ -> Runtime.getRuntime().halt(HALT_STATUS));
+                }
+                try {
+                    while (true) {
+                        deliverNext(office);
+                        IO.println("=" + getHorizon(office));
+                    }
+                } catch (OfficeDatabaseException e) {
+                    IO.println("=failed at " + getHorizon(office) + ": " + e.getMessage());
+                }
+            }
+        }
+    }
+}
