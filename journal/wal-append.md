@@ -12,7 +12,7 @@ and an empty `BEGIN IMMEDIATE` on the write connection holds the lock.
 | A failed query can roll back, and release the lock | SQLite's rollback hook ends the page transaction | Relying on each caller to stop |
 | `ROLLBACK` after publication keeps stale pages | `COMMIT`, and then `data_version` must have changed, or the connection is closed | |
 | `data_version` rises once for our commit and any that follow it | The increment is ours only if our header is still the last one after it was read | Reading it again after the commit hides a local write in between |
-| A commit that is synced but not published returns at the next recovery | Each connection's first commit, which reads the position, writes a frame over it. SQL commits had the same hazard. | |
+| A commit that is synced but not published returns at the next recovery | Each connection's first commit, which reads the position, writes a frame over it. SQL commits had the same hazard. | Doing so even if the WAL has no room for one, which would keep an office from opening on a full disk |
 | After a failed sync, a recovery reads the frames from the page cache | They are truncated under the lock, which also returns the space of a full disk | |
 
 The prototype primed every merge with a commit. That is needed only if the WAL is empty or fully checkpointed, so most merges now sync once.

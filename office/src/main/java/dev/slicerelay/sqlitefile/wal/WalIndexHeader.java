@@ -39,6 +39,11 @@ public final class WalIndexHeader {
         return content.getInt(FRAME_COUNT_OFFSET);
     }
 
+    /** Returns a lower bound if no frame has defined the page size yet. */
+    public long getNextFrameEndOffset() {
+        return FrameWriter.WAL_HEADER_BYTES + (getFrameCount() + 1L) * (FrameWriter.FRAME_HEADER_BYTES + getPageSize());
+    }
+
     public int getCheckpointedFrameCount() {
         return content.getInt(CHECKPOINTED_FRAME_COUNT_OFFSET);
     }

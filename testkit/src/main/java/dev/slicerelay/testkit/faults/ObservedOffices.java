@@ -100,7 +100,9 @@ final class ObservedOffices implements AutoCloseable {
         checkConvergence();
         observers.values().forEach(OfficeObserver::close);
         observers.keySet().forEach(office -> checkHistory(sources, office.getOfficeId(), report));
-        observers.keySet().stream().filter(office -> office.getDatabase().isSqlite()).forEach(this::checkSqliteFile);
+        observers.keySet().stream()
+                .filter(office -> office.getDatabase().isSqlite())
+                .forEach(this::checkSqliteFile);
         observers.keySet().forEach(this::checkFinalState);
         String exceptions = cluster.runCommand("parked", "list", "--json").requireSuccess();
         if (!ResolvedRules.parseYaml(exceptions).isEmpty()) {
@@ -121,7 +123,12 @@ final class ObservedOffices implements AutoCloseable {
 
     /** Observers read no index and no free page, which a page merge also writes. */
     private void checkSqliteFile(OfficeProcess office) {
-        report.addCount("page merges", office.readLog().lines().filter(line -> line.contains(" as a page merge ")).count());
+        report.addCount(
+                "page merges",
+                office.readLog()
+                        .lines()
+                        .filter(line -> line.contains(" as a page merge "))
+                        .count());
         List<String> problems = office.getDatabase().queryRows("PRAGMA integrity_check(8)");
         if (!problems.equals(List.of("ok"))) {
             report.addCount("office states in violation", 1);

@@ -68,6 +68,15 @@ final class DatabaseFiles implements AutoCloseable {
         return new WalFiles(content, wal.path(), walContent, directWal, walIndexFile.file());
     }
 
+    /** Returns whether the WAL has room for a frame after the last published one. Needs the write lock. */
+    boolean mayHaveUnpublishedFrames() throws SQLException {
+        try {
+            return walContent.length() >= walIndexFile.readHeader().getNextFrameEndOffset();
+        } catch (IOException e) {
+            throw new SQLException("cannot read the size of " + wal.path() + ": " + e, e);
+        }
+    }
+
     boolean isUnchanged() {
         return database.isUnchanged() && wal.isUnchanged() && walIndex.isUnchanged();
     }

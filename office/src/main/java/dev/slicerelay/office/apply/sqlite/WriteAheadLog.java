@@ -52,12 +52,13 @@ final class WriteAheadLog {
     }
 
     /**
-     * The first commit always writes a frame. That overwrites any commit which a failed writer has left unpublished, and with
-     * which a later recovery would replace the state that this transaction has read.
+     * The first commit overwrites any that a failed writer has left unpublished, with which a later recovery would replace
+     * the state that this transaction has read. That never extends the WAL, so an office can open on a full disk.
      */
     void commitTransaction() throws SQLException {
-        if (primed) {
+        if (primed || !files.mayHaveUnpublishedFrames()) {
             writer.executeUpdate("COMMIT");
+            primed = true;
             writeLock.endTransaction();
         } else {
             commitPrimingWrite();

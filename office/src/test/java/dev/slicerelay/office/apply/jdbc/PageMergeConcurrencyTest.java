@@ -71,9 +71,9 @@ class PageMergeConcurrencyTest {
         assumeTrue(Files.isExecutable(Path.of(program)), program + " is not installed");
         try (ChildProcess child = ChildProcess.startProcess(List.of(program, "-bail", file.toString()))) {
             runBesideMerges(
-                    statements -> child.requestReply(
-                            String.join("\n;\n", List.of(statements).subList(0, statements.length - 1))
-                                    + "\n;\nSELECT '=' || (" + statements[statements.length - 1] + ");"),
+                    statements -> child.requestReply(String.join(
+                                    "\n;\n", List.of(statements).subList(0, statements.length - 1))
+                            + "\n;\nSELECT '=' || (" + statements[statements.length - 1] + ");"),
                     ".backup ");
         }
     }
@@ -95,7 +95,8 @@ class PageMergeConcurrencyTest {
             } finally {
                 stopped = true;
             }
-            assertThat(office.queryRows("SELECT count(*) FROM sale")).containsExactly(saleCount.get().toString());
+            assertThat(office.queryRows("SELECT count(*) FROM sale"))
+                    .containsExactly(saleCount.get().toString());
             assertThat(office.queryRows(CHECK)).containsExactly("ok");
         }
     }
@@ -105,13 +106,12 @@ class PageMergeConcurrencyTest {
         Path backup = file.resolveSibling("backup.db");
         int round = 0;
         for (; !stopped && (round < 28 || mergeCount < MIN_MERGE_COUNT); round++) {
-            String action =
-                    switch (round % 7) {
-                        case 0 -> "VACUUM";
-                        case 2 -> "VACUUM INTO '" + backup + "'";
-                        case 4 -> backupCommand + "'" + backup + "'";
-                        default -> "PRAGMA wal_checkpoint(" + CHECKPOINT_MODES.get(round % 4) + ")";
-                    };
+            String action = switch (round % 7) {
+                case 0 -> "VACUUM";
+                case 2 -> "VACUUM INTO '" + backup + "'";
+                case 4 -> backupCommand + "'" + backup + "'";
+                default -> "PRAGMA wal_checkpoint(" + CHECKPOINT_MODES.get(round % 4) + ")";
+            };
             assertThat(application.runStatements(
                             WAIT_FOR_LOCKS, "INSERT INTO sale (receipt) VALUES (randomblob(3000))", action, CHECK))
                     .as("after %s", action)

@@ -44,7 +44,8 @@ class PowerLossTest {
                         TestOffice.Engine.SQLITE, directory.resolve(FILE_NAME).toString(), minMergedRowCount)) {
             for (int round = 0; round < 30; round++) {
                 office.deliverChanges(createChanges());
-                assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on"))).isEmpty();
+                assertThat(office.findMergeWarning().filter(text -> !text.contains("not supported on")))
+                        .isEmpty();
                 acknowledgedHorizon++;
                 writeImage();
                 if (round % 7 == 6) {

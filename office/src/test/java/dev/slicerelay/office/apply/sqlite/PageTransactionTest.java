@@ -270,6 +270,13 @@ class PageTransactionTest {
     }
 
     @Test
+    void firstCommitNeedsNoDiskSpace() throws Exception {
+        reopenWriter();
+        commitBySql(READ_COUNTER);
+        assertThat(Path.of(file + "-wal")).isEmptyFile();
+    }
+
+    @Test
     void firstCommitOverwritesACommitThatWasSyncedButNotPublished() throws Exception {
         writer.getSession().executeSql("BEGIN IMMEDIATE");
         WalTransaction killed = new WalTransaction(writer.getLog().files().getWalFiles(), () -> true);
