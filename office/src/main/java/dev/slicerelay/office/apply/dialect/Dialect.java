@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.dialect;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
-import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -73,16 +72,7 @@ public interface Dialect extends AutoCloseable {
         return true;
     }
 
-    /**
-     * Makes {@link RowStatements#loadRows} collect the rows of {@code table} elsewhere, so that each index receives its entries
-     * in order. No other row statement may run before {@link #endStaging}. Returns false if that is not supported.
-     */
-    default boolean beginStaging(BoundTable table) throws SQLException {
-        return false;
-    }
-
-    /** Inserts the collected rows, if any. Fails if the table has one of their keys. */
-    default void endStaging() throws SQLException {}
+    
 
     /** Scans for a row that violates {@code key}, at the end of a transaction in bulk mode. */
     default boolean hasOrphanInBulkMode(LocalCatalog.LocalForeignKey key) throws SQLException {

@@ -22,8 +22,8 @@ import java.util.Set;
  *
  * <p>Rows arrive in the order of one index at best. Maintaining another index or finding a parent then costs a random
  * page per row, which a small cache cannot hold. Rebuilding the index by sorting, and then merging it with the parent's
- * key, reads and writes each page once. A table that is much larger than the delivery keeps its indexes, and its inserts are staged
- * and sorted instead. See journal/large-deliveries.md.
+ * key, reads and writes each page once. A table that is much larger than the delivery keeps its indexes.
+ * See journal/large-deliveries.md.
  */
 final class BulkLoad {
 
@@ -37,8 +37,7 @@ final class BulkLoad {
     /** Counting a table costs more than checking a short run, so the stored rows are assumed to be spread over this many. */
     private static final int TYPICAL_TABLE_COUNT = 40;
 
-    /** Staging a row costs as much as rebuilding the indexes of this many. */
-    private static final int TABLE_ROWS_PER_STAGED_ROW = 3;
+    
 
     private final Dialect dialect;
     private final BoundSchema schema;
@@ -57,7 +56,7 @@ final class BulkLoad {
     /** The row count of the run's table, or -1 before it is needed. */
     private long tableRowCount;
 
-    private boolean staging;
+    
 
     BulkLoad(
             Dialect dialect,
@@ -86,7 +85,6 @@ final class BulkLoad {
             runOperation = chunk.operation();
             runRowCount = 0;
             tableRowCount = -1;
-            endStaging();
         }
         runRowCount += chunk.rowCount();
         List<LocalCatalog.LocalForeignKey> keys = schema.listViolableKeys(table, runOperation, chunk.changedColumns());
@@ -109,14 +107,9 @@ final class BulkLoad {
                 > 1;
     }
 
-    /** Must precede each statement other than the write of a prepared chunk. */
-    void endStaging() throws SQLException {
-        staging = false;
-        dialect.endStaging();
-    }
+    
 
     void restoreIndexes() throws SQLException {
-        endStaging();
         for (LocalTable table : unindexedTables.values()) {
             for (LocalTable.LocalIndex index : table.indexes()) {
                 if (index.isRebuildable()) {
@@ -150,17 +143,13 @@ final class BulkLoad {
     }
 
     private void deferIndexMaintenance(BoundTable table, long firstRow) throws SQLException {
-        if (staging || unindexedTables.containsKey(runTable)) {
+        if ( unindexedTables.containsKey(runTable)) {
             return;
         }
         if (tableRowCount < 0) {
             tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName());
         }
-        staging = runOperation == Operation.INSERT
-                && tableRowCount > TABLE_ROWS_PER_STAGED_ROW * (deliveryRowCount - firstRow)
-                && !new LocalValues(dialect).hasEntries(table)
-                && dialect.beginStaging(table);
-        if (!staging && lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
+        if ( lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
             unindexedTables.put(runTable, table.getLocal());
             dropIndexes(table.getLocal());
         }

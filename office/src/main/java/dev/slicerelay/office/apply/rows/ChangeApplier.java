@@ -252,9 +252,6 @@ public final class ChangeApplier {
     }
 
     private void applyChanges(BoundTable table, List<Change> changes) throws SQLException {
-        if (bulkLoad != null) {
-            bulkLoad.endStaging();
-        }
         if (openCycle >= 0) {
             for (Change change : changes) {
                 change.pendingCause = UNTRIED;

@@ -27,7 +27,7 @@ public final class SqliteBackend implements Backend {
     private static final int PAGE_BYTES = 2048;
 
     /** Also the size of a sorted run in CREATE INDEX, which is faster when it fits a processor cache. */
-    private static final int WRITER_CACHE_KIB = 1024;
+    static final int WRITER_CACHE_KIB = 1024;
 
     private static final int READER_CACHE_KIB = 256;
     private static final ModuleDescriptor.Version MIN_DRIVER_VERSION = ModuleDescriptor.Version.parse("3.55");

@@ -7,7 +7,6 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
-import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -55,8 +54,6 @@ final class SqliteDialect implements Dialect {
     private @Nullable WriteAheadLog log;
 
     private boolean temporaryDataInMemory;
-    private boolean journalInMemory;
-    private boolean hasStagingFile;
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private boolean enforcingForeignKeys = true;
 
@@ -220,15 +217,7 @@ final class SqliteDialect implements Dialect {
         rollbackTriggers.beginTransaction();
         rowStatements.setAlwaysAborting(false);
         maxOrphanCount = OptionalLong.empty();
-        if (hasStagingFile) {
-            rowStatements.replaceStaging(null);
-            // A change of this setting deletes the temporary database.
-            session.executeSql("PRAGMA temp_store = MEMORY");
-            session.executeSql("PRAGMA temp_store = FILE");
-            hasStagingFile = false;
-        }
         getLog().beginTransaction();
-        journalInMemory = temporaryDataInMemory;
         if (temporaryDataInMemory) {
             // BEGIN has chosen the journal's storage. Sorts must still spill to files.
             session.executeSql("PRAGMA temp_store = FILE");
@@ -236,24 +225,7 @@ final class SqliteDialect implements Dialect {
         }
     }
 
-    /** The merge is one statement, whose journal may hold most of the table. */
-    @Override
-    public boolean beginStaging(BoundTable table) throws SQLException {
-        if (journalInMemory || !StagingTable.supportsTable(table)) {
-            return false;
-        }
-        hasStagingFile = true;
-        rowStatements.replaceStaging(new StagingTable(session, table));
-        return true;
-    }
-
-    @Override
-    public void endStaging() throws SQLException {
-        StagingTable staging = rowStatements.replaceStaging(null);
-        if (staging != null) {
-            staging.mergeRows();
-        }
-    }
+    
 
     @Override
     public void scanForOrphansAtCommit() throws SQLException {

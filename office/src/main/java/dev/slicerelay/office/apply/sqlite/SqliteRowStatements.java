@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -16,7 +15,6 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.TableStatements.Template;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.protocol.RowBlock;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -31,14 +29,20 @@ import org.sqlite.core.CoreStatement;
 /** SQLite's row statements: multi-row inserts and deletes, and one execution per row for everything else. */
 final class SqliteRowStatements implements RowStatements {
 
-    private final Dialect dialect;
+    /** With triggers, a large delivery maintains every index row by row, and gains from a larger cache. */
+private static final int TRIGGER_CACHE_KIB = 8 * 1024;
+
+private static final int MIN_LARGE_BATCH_SIZE = 1000;
+
+private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final NumericBlobMonitor blobs;
     private final SqliteTriggerGuard guard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
-    private @Nullable StagingTable staging;
+private boolean hasGuards;
+private boolean hasLargeCache;
     private @Nullable PreparedGroup lastGroup;
 
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
@@ -60,13 +64,7 @@ final class SqliteRowStatements implements RowStatements {
         }
     }
 
-    /** Redirects {@link #loadRows} to {@code table}, or ends that if it is null. Returns the previous value. */
-    @Nullable
-    StagingTable replaceStaging(@Nullable StagingTable table) {
-        StagingTable previous = staging;
-        staging = table;
-        return previous;
-    }
+    
 
     @Override
     public ValueCodec getCodec() {
@@ -86,6 +84,7 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
         guard.createGuards(tables);
+hasGuards = true;
     }
 
     @Override
@@ -98,6 +97,11 @@ final class SqliteRowStatements implements RowStatements {
             guard.endStatement();
         }
         guard.dropGuards();
+hasGuards = false;
+setLargeCache(false);
+}
+
+private void setLargeCache(boolean value) throws SQLException { if (hasLargeCache != value) { session.executeSql("PRAGMA cache_size = -" + (value ? TRIGGER_CACHE_KIB : SqliteBackend.WRITER_CACHE_KIB)); hasLargeCache = value; }
     }
 
     /** Must precede the commit. */
@@ -115,9 +119,6 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public int loadRows(BoundTable table, RowBatch rows, boolean hasSecondaryIndexes) throws SQLException {
         blobs.inspectWrites(table.getTable(), table.getWritableColumns(), rows);
-        if (staging != null) {
-            return executeRows(table, staging.getStatements().getInsert(true), rows, true);
-        }
         return executeRows(table, getStatements(table).getInsert(true), rows, !hasSecondaryIndexes);
     }
 
@@ -295,8 +296,8 @@ final class SqliteRowStatements implements RowStatements {
 
     private int executeRows(BoundTable table, Template template, RowBatch rows, boolean allowsGroups)
             throws SQLException {
-        if (table.getLocal().hasTriggers()) {
-            return executeGuarded(table, template, rows);
+        if (hasGuards && rows.size() >= MIN_LARGE_BATCH_SIZE) { setLargeCache(true); }
+if (table.getLocal().hasTriggers()) { return executeGuarded(table, template, rows);
         }
         int groupRowCount = template.groupRowCount;
         int groupsEnd = allowsGroups && groupRowCount > 1 ? rows.size() - rows.size() % groupRowCount : 0;
@@ -322,47 +323,18 @@ final class SqliteRowStatements implements RowStatements {
             PreparedStatement prepared, Template template, RowBatch rows, int start, int end, int rowsPerStatement)
             throws SQLException {
         NativeStatement statement = new NativeStatement(prepared);
-        int count = 0;
-        for (int first = start; first < end; first += rowsPerStatement) {
-            if (rows.getRow(first) instanceof RowBlock block) {
-                bindByColumn(statement, template, block, first, rowsPerStatement);
-            } else {
-                bindByRow(statement, template, rows, first, rowsPerStatement);
-            }
-            count += statement.executeUpdate();
-        }
-        prepared.clearParameters();
-        return count;
-    }
-
-    /** Follows the layout of {@code block}, and makes no interface call for an ordinary number. */
-    private void bindByColumn(NativeStatement statement, Template template, RowBlock block, int firstRow, int rowCount)
-            throws SQLException {
-        int width = template.indexes.length;
-        for (int position = 0; position < width; position++) {
-            Column column = template.columns[position];
-            int index = template.indexes[position];
-            boolean isLong = column.kind().isLong();
-            for (int row = 0; row < rowCount; row++) {
-                int parameter = row * width + position + 1;
-                block.moveTo(firstRow + row);
-                if (!isLong
-                        || block.isNull(index)
-                        || !codec.tryBindLong(statement, parameter, column, block.getLong(index))) {
-                    codec.bindValue(statement, parameter, column, block, index);
-                }
-            }
-        }
-    }
-
-    private void bindByRow(NativeStatement statement, Template template, RowBatch rows, int firstRow, int rowCount)
-            throws SQLException {
-        int parameter = 0;
-        for (int rowIndex = firstRow; rowIndex < firstRow + rowCount; rowIndex++) {
-            Row row = rows.getRow(rowIndex);
-            for (int position = 0; position < template.indexes.length; position++) {
-                codec.bindValue(statement, ++parameter, template.columns[position], row, template.indexes[position]);
-            }
-        }
-    }
+@Nullable Object[] parameters = new Object[rowsPerStatement * template.indexes.length];
+int count = 0;
+for (int first = start; first < end; first += rowsPerStatement) {
+int parameter = 0;
+for (int rowIndex = first; rowIndex < first + rowsPerStatement; rowIndex++) {
+Row row = rows.getRow(rowIndex);
+for (int position = 0; position < template.indexes.length; position++) {
+parameters[parameter++] = codec.encodeValue(template.columns[position], row, template.indexes[position]);
+} }
+count += statement.executeUpdate(parameters);
+}
+prepared.clearParameters();
+return count;
+}
 }

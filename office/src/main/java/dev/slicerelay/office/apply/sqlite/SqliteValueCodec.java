@@ -34,8 +34,6 @@ public final class SqliteValueCodec extends ValueCodec {
             .toArray();
 
     private final SqliteTemporalText temporalText = new SqliteTemporalText();
-    private final byte[][] buffersByLength =
-            IntStream.range(0, 128).mapToObj(byte[]::new).toArray(byte[][]::new);
     private final Charset encoding;
 
     /** {@code encoding} is the text encoding of the database file. */
@@ -171,67 +169,7 @@ public final class SqliteValueCodec extends ValueCodec {
         };
     }
 
-    /** Binds the result of {@link #encodeValue}, with no allocation for an ordinary value. */
-    void bindValue(NativeStatement statement, int parameter, Column column, Row row, int index) throws SQLException {
-        if (row.isNull(index)) {
-            statement.bindNull(parameter);
-            return;
-        }
-        boolean isBound = column.kind().isLong()
-                ? tryBindLong(statement, parameter, column, row.getLong(index))
-                : tryBindBytes(statement, parameter, column, copyBytes(row, index));
-        if (!isBound) {
-            statement.bindObject(parameter, encodeValue(column, row, index));
-        }
-    }
-
-    /** Binds nothing and returns false if {@code value} may be one of the {@link Surrogates}. */
-    boolean tryBindLong(NativeStatement statement, int parameter, Column column, long value) throws SQLException {
-        if (Surrogates.matchesForm(value)) {
-            return false;
-        }
-        switch (column.kind()) {
-            case INTEGER, BOOLEAN -> statement.bindLong(parameter, value);
-            case REAL, DOUBLE, DECIMAL -> {
-                double number = convertNumber(column, value);
-                if (Double.isNaN(number)) {
-                    statement.bindObject(parameter, encodeDouble(number));
-                } else {
-                    statement.bindDouble(parameter, number);
-                }
-            }
-            default -> statement.bindText(parameter, temporalText.formatValue(column, value));
-        }
-        return true;
-    }
-
-    private static boolean tryBindBytes(NativeStatement statement, int parameter, Column column, byte[] value)
-            throws SQLException {
-        if (Surrogates.matchesForm(value, 0, value.length)) {
-            return false;
-        }
-        if (column.kind() == ValueKind.BYTES) {
-            statement.bindBlob(parameter, value);
-        } else if (column.kind() == ValueKind.AMOUNT) {
-            switch (SqliteAmounts.encodeAmount(new String(value, StandardCharsets.ISO_8859_1))) {
-                case Long number -> statement.bindLong(parameter, number);
-                case Double number -> statement.bindDouble(parameter, number);
-                case byte[] digits -> statement.bindBlob(parameter, digits);
-                default -> statement.bindText(parameter, value);
-            }
-        } else {
-            statement.bindText(parameter, value);
-        }
-        return true;
-    }
-
-    /** The driver binds only whole arrays. */
-    private byte[] copyBytes(Row row, int index) {
-        int length = row.getLength(index);
-        byte[] buffer = length < buffersByLength.length ? buffersByLength[length] : new byte[length];
-        System.arraycopy(row.getArray(), row.getOffset(index), buffer, 0, length);
-        return buffer;
-    }
+    
 
     private static double convertNumber(Column column, long value) {
         return switch (column.kind()) {

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 
 /**
  * Times one office database without a relay: a first load, a price list moving in and out, live deliveries, an
- * inspection and refusals. Linux only. Arguments: the target database, and optionally {@code refusals}.
+ * inspection and refusals. Linux only. Arguments: the target database, and optionally {@code refusals} or, for SQLite, {@code trigger}.
  */
 final class ApplyBenchmark {
     private static final Schema SCHEMA = TestSchemas.parseSchema(
@@ -79,11 +79,12 @@ final class ApplyBenchmark {
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE)) {
-            new ApplyBenchmark(database, spool).runSteps(arguments[0], arguments.length > 1);
+            new ApplyBenchmark(database, spool).runSteps(arguments[0], arguments.length > 1 ? arguments[1] : "");
         }
     }
 
-    private void runSteps(String target, boolean withRefusals) throws SQLException {
+    private void runSteps(String target, String variant) throws SQLException {
+boolean withRefusals = variant.equals("refusals");
         BitSet heldProducts = new BitSet();
         listHeldPrices().forEach(price -> heldProducts.set(getProductId(price)));
         int[] newProducts = IntStream.range(0, MOVED_PRICE_COUNT)
@@ -101,7 +102,8 @@ final class ApplyBenchmark {
         }
         measureStep("load", () -> deliverChunks(chunks, rowCount));
         measureLiveDeliveries();
-        if (withRefusals) {
+        if (variant.equals("trigger")) { executeSql(target, "CREATE TRIGGER watch AFTER INSERT ON price BEGIN SELECT new.id; END"); }
+if (withRefusals) {
             executeSql(target, "ALTER TABLE price ADD CONSTRAINT refuse CHECK (list_id <> 0)");
         }
         addChunks(PRODUCT, Operation.INSERT, IntStream.of(newProducts));
