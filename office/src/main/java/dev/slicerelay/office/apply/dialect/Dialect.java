@@ -72,8 +72,6 @@ public interface Dialect extends AutoCloseable {
         return true;
     }
 
-    
-
     /** Scans for a row that violates {@code key}, at the end of a transaction in bulk mode. */
     default boolean hasOrphanInBulkMode(LocalCatalog.LocalForeignKey key) throws SQLException {
         return hasUndetectedOrphan(key);

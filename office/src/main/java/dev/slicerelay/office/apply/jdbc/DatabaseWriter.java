@@ -171,6 +171,7 @@ final class DatabaseWriter implements AutoCloseable {
                 chunks,
                 state,
                 rowCountDelta -> createNextState(work, rowCountDelta),
+                this::pollExternalWrites,
                 isFirstLoad ? () -> executor.createEmptyTables(work) : null);
         return switch (merger.mergeDelivery(request)) {
             case MergeOutcome.Declined(String reason) -> {
@@ -186,10 +187,21 @@ final class DatabaseWriter implements AutoCloseable {
                     drift.recordNoOrphans();
                     work.previous().pending().close();
                 }
+                dialect.getWriteMonitor().recordCommit();
+                pollAfterLongCommit();
                 mergeReporter.reportMerge(rowCount, System.nanoTime() - startNanos);
                 yield true;
             }
         };
+    }
+
+    /** Precedes the local writers that have waited, after whose commits the monitor would have to examine ours too. */
+    private void pollAfterLongCommit() {
+        try {
+            pollExternalWrites();
+        } catch (SQLException e) {
+            LOG.warn("Reopening the office database after a commit: {}", dialect.describeError(e));
+        }
     }
 
     private StoredState createNextState(TransactionWork work, long rowCountDelta) {
@@ -320,6 +332,9 @@ final class DatabaseWriter implements AutoCloseable {
         drift.addRowCount(result.rowCountDelta());
         runOrInvalidate(local.pending()::commitTransaction);
         result.afterCommit().run();
+        if (!local.schema().equals(work.previous().schema())) {
+            pollAfterLongCommit();
+        }
     }
 
     /** Returns the failure of the rollback, if any. */

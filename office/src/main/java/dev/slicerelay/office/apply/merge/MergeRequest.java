@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the local schema, which includes retired tables
  * @param nextState returns the state to commit, given the number of inserted minus deleted rows
+ * @param onLocked runs queries once the write lock is held
  * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
  */
 public record MergeRequest(
@@ -21,4 +22,5 @@ public record MergeRequest(
         Iterable<Message.Chunk> chunks,
         StateTables.StoredState previousState,
         LongFunction<StateTables.StoredState> nextState,
+        SqlAction onLocked,
         @Nullable SqlAction createSchema) {}

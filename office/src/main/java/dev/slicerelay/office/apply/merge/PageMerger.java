@@ -114,6 +114,7 @@ public final class PageMerger {
 
     private MergeOutcome.Merged writePages(MergeRequest request, PreparedMerge prepared, DatabaseEditor editor)
             throws IOException, SQLException {
+        request.onLocked().run();
         if (stateTables.readState().commitCount() != request.previousState().commitCount()
                 || dialect.readCatalogVersion() != prepared.catalogVersion()) {
             throw new MergeDeclinedException("another program has changed the database's schema or state");

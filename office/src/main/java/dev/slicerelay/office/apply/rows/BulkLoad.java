@@ -37,8 +37,6 @@ final class BulkLoad {
     /** Counting a table costs more than checking a short run, so the stored rows are assumed to be spread over this many. */
     private static final int TYPICAL_TABLE_COUNT = 40;
 
-    
-
     private final Dialect dialect;
     private final BoundSchema schema;
     private final RunLookahead lookahead;
@@ -55,8 +53,6 @@ final class BulkLoad {
     private long runRowCount;
     /** The row count of the run's table, or -1 before it is needed. */
     private long tableRowCount;
-
-    
 
     BulkLoad(
             Dialect dialect,
@@ -107,8 +103,6 @@ final class BulkLoad {
                 > 1;
     }
 
-    
-
     void restoreIndexes() throws SQLException {
         for (LocalTable table : unindexedTables.values()) {
             for (LocalTable.LocalIndex index : table.indexes()) {
@@ -143,13 +137,13 @@ final class BulkLoad {
     }
 
     private void deferIndexMaintenance(BoundTable table, long firstRow) throws SQLException {
-        if ( unindexedTables.containsKey(runTable)) {
+        if (unindexedTables.containsKey(runTable)) {
             return;
         }
         if (tableRowCount < 0) {
             tableRowCount = dialect.getSession().queryLong("SELECT count(*) FROM " + table.getSqlName());
         }
-        if ( lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
+        if (lookahead.isOneRun(firstRow, tableRowCount / TABLE_ROWS_PER_RUN_ROW)) {
             unindexedTables.put(runTable, table.getLocal());
             dropIndexes(table.getLocal());
         }

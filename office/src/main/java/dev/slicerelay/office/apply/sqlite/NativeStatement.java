@@ -1,8 +1,8 @@
 package dev.slicerelay.office.apply.sqlite;
 
-import org.jspecify.annotations.Nullable;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreStatement;
 
 /** Executes a prepared statement through the public core of the driver, which has less overhead than its JDBC layer. */
@@ -14,9 +14,11 @@ final class NativeStatement {
     }
 
     /** Returns the number of affected rows. */
-int executeUpdate(@Nullable Object[] parameters) throws SQLException { return (int) statement.getDatabase().executeUpdate(statement, parameters); }
+    int executeUpdate(@Nullable Object[] parameters) throws SQLException {
+        return (int) statement.getDatabase().executeUpdate(statement, parameters);
+    }
 
-/** Returns the value at {@code columnIndex}, from 0, of the query's only row. A result set would read the column names. */
+    /** Returns the value at {@code columnIndex}, from 0, of the query's only row. A result set would read the column names. */
     long queryLong(int columnIndex) throws SQLException {
         if (!statement.getDatabase().execute(statement, null)) {
             throw new SQLException("the query returned no row");

@@ -225,8 +225,6 @@ final class SqliteDialect implements Dialect {
         }
     }
 
-    
-
     @Override
     public void scanForOrphansAtCommit() throws SQLException {
         maxOrphanCount = OptionalLong.of(orphans.countAllOrphans());

@@ -30,19 +30,19 @@ import org.sqlite.core.CoreStatement;
 final class SqliteRowStatements implements RowStatements {
 
     /** With triggers, a large delivery maintains every index row by row, and gains from a larger cache. */
-private static final int TRIGGER_CACHE_KIB = 8 * 1024;
+    private static final int TRIGGER_CACHE_KIB = 8 * 1024;
 
-private static final int MIN_LARGE_BATCH_SIZE = 1000;
+    private static final int MIN_LARGE_BATCH_SIZE = 1000;
 
-private final Dialect dialect;
+    private final Dialect dialect;
     private final SqlSession session;
     private final SqliteValueCodec codec;
     private final NumericBlobMonitor blobs;
     private final SqliteTriggerGuard guard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
-private boolean hasGuards;
-private boolean hasLargeCache;
+    private boolean hasGuards;
+    private boolean hasLargeCache;
     private @Nullable PreparedGroup lastGroup;
 
     /** A multi-row statement. Only the last one is kept, since each takes about 100 KiB. */
@@ -64,8 +64,6 @@ private boolean hasLargeCache;
         }
     }
 
-    
-
     @Override
     public ValueCodec getCodec() {
         return codec;
@@ -84,7 +82,7 @@ private boolean hasLargeCache;
     @Override
     public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
         guard.createGuards(tables);
-hasGuards = true;
+        hasGuards = true;
     }
 
     @Override
@@ -97,11 +95,15 @@ hasGuards = true;
             guard.endStatement();
         }
         guard.dropGuards();
-hasGuards = false;
-setLargeCache(false);
-}
+        hasGuards = false;
+        setLargeCache(false);
+    }
 
-private void setLargeCache(boolean value) throws SQLException { if (hasLargeCache != value) { session.executeSql("PRAGMA cache_size = -" + (value ? TRIGGER_CACHE_KIB : SqliteBackend.WRITER_CACHE_KIB)); hasLargeCache = value; }
+    private void setLargeCache(boolean value) throws SQLException {
+        if (hasLargeCache != value) {
+            session.executeSql("PRAGMA cache_size = -" + (value ? TRIGGER_CACHE_KIB : SqliteBackend.WRITER_CACHE_KIB));
+            hasLargeCache = value;
+        }
     }
 
     /** Must precede the commit. */
@@ -296,8 +298,11 @@ private void setLargeCache(boolean value) throws SQLException { if (hasLargeCach
 
     private int executeRows(BoundTable table, Template template, RowBatch rows, boolean allowsGroups)
             throws SQLException {
-        if (hasGuards && rows.size() >= MIN_LARGE_BATCH_SIZE) { setLargeCache(true); }
-if (table.getLocal().hasTriggers()) { return executeGuarded(table, template, rows);
+        if (hasGuards && rows.size() >= MIN_LARGE_BATCH_SIZE) {
+            setLargeCache(true);
+        }
+        if (table.getLocal().hasTriggers()) {
+            return executeGuarded(table, template, rows);
         }
         int groupRowCount = template.groupRowCount;
         int groupsEnd = allowsGroups && groupRowCount > 1 ? rows.size() - rows.size() % groupRowCount : 0;
@@ -323,18 +328,20 @@ if (table.getLocal().hasTriggers()) { return executeGuarded(table, template, row
             PreparedStatement prepared, Template template, RowBatch rows, int start, int end, int rowsPerStatement)
             throws SQLException {
         NativeStatement statement = new NativeStatement(prepared);
-@Nullable Object[] parameters = new Object[rowsPerStatement * template.indexes.length];
-int count = 0;
-for (int first = start; first < end; first += rowsPerStatement) {
-int parameter = 0;
-for (int rowIndex = first; rowIndex < first + rowsPerStatement; rowIndex++) {
-Row row = rows.getRow(rowIndex);
-for (int position = 0; position < template.indexes.length; position++) {
-parameters[parameter++] = codec.encodeValue(template.columns[position], row, template.indexes[position]);
-} }
-count += statement.executeUpdate(parameters);
-}
-prepared.clearParameters();
-return count;
-}
+        @Nullable Object[] parameters = new Object[rowsPerStatement * template.indexes.length];
+        int count = 0;
+        for (int first = start; first < end; first += rowsPerStatement) {
+            int parameter = 0;
+            for (int rowIndex = first; rowIndex < first + rowsPerStatement; rowIndex++) {
+                Row row = rows.getRow(rowIndex);
+                for (int position = 0; position < template.indexes.length; position++) {
+                    parameters[parameter++] =
+                            codec.encodeValue(template.columns[position], row, template.indexes[position]);
+                }
+            }
+            count += statement.executeUpdate(parameters);
+        }
+        prepared.clearParameters();
+        return count;
+    }
 }

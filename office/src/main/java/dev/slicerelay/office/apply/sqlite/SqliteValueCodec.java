@@ -169,8 +169,6 @@ public final class SqliteValueCodec extends ValueCodec {
         };
     }
 
-    
-
     private static double convertNumber(Column column, long value) {
         return switch (column.kind()) {
             case REAL -> widenFloat(Float.intBitsToFloat((int) value));

@@ -84,7 +84,7 @@ final class ApplyBenchmark {
     }
 
     private void runSteps(String target, String variant) throws SQLException {
-boolean withRefusals = variant.equals("refusals");
+        boolean withRefusals = variant.equals("refusals");
         BitSet heldProducts = new BitSet();
         listHeldPrices().forEach(price -> heldProducts.set(getProductId(price)));
         int[] newProducts = IntStream.range(0, MOVED_PRICE_COUNT)
@@ -102,8 +102,10 @@ boolean withRefusals = variant.equals("refusals");
         }
         measureStep("load", () -> deliverChunks(chunks, rowCount));
         measureLiveDeliveries();
-        if (variant.equals("trigger")) { executeSql(target, "CREATE TRIGGER watch AFTER INSERT ON price BEGIN SELECT new.id; END"); }
-if (withRefusals) {
+        if (variant.equals("trigger")) {
+            executeSql(target, "CREATE TRIGGER watch AFTER INSERT ON price BEGIN SELECT new.id; END");
+        }
+        if (withRefusals) {
             executeSql(target, "ALTER TABLE price ADD CONSTRAINT refuse CHECK (list_id <> 0)");
         }
         addChunks(PRODUCT, Operation.INSERT, IntStream.of(newProducts));

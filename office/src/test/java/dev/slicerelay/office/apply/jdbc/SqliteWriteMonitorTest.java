@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.protocol.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,24 @@ class SqliteWriteMonitorTest {
         office.restartOffice();
 
         assertThat(isAuditRequested()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SALE, EDIT})
+    void classifiesWriteDuringThePreparationOfAMerge(String sql) {
+        office.setLargeDeliveries(true);
+        List<Message.Chunk> chunks =
+                office.encodeChanges(listProducts("~", "Bean").subList(8, 500));
+        office.deliverChunks(() -> {
+            try {
+                office.executeSql(sql);
+            } catch (SQLException e) {
+                throw new AssertionError("the write lock was taken before the chunks were read", e);
+            }
+            return chunks.iterator();
+        });
+
+        assertThat(isAuditRequested()).isEqualTo(sql.equals(EDIT));
     }
 
     @Test
