@@ -4,6 +4,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
@@ -112,4 +113,10 @@ public interface RowStatements {
 
     /** Streams the images of a query for all columns of {@code table}, with one row in memory. A failure may close the connection. */
     void scanImages(Schema schema, int table, String sql, Consumer<byte[]> consumer) throws SQLException;
+
+    /** Scans for a row that violates {@code key}. A database that validates and enforces every key returns false. */
+    boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException;
+
+    /** Returns the size of the parts in which to try a batch again that has failed. */
+    int getRetryPartSize(int batchSize);
 }

@@ -144,4 +144,9 @@ public abstract class SchemaStatements {
     private String formatColumn(Column column) {
         return (SqlText.quoteName(column.name()) + " " + getColumnType(column)).stripTrailing();
     }
+
+    public abstract boolean hasStateTable() throws SQLException;
+
+    /** Returns whether a text column can store every character. */
+    public abstract boolean hasUnicodeEncoding() throws SQLException;
 }

@@ -29,7 +29,7 @@ final class AdoptionCheck {
     /** Throws {@link ConfigurationException} if another installation than {@code sourceId} has delivered to this office. */
     static Content checkInstallation(Backend backend, String officeId, String sourceId) {
         try (Dialect reader = backend.openReader()) {
-            if (!reader.hasStateTable()) {
+            if (!reader.getSchemaStatements().hasStateTable()) {
                 return reader.readCatalog().isEmpty() ? Content.UNDELIVERED : Content.UNCLAIMED;
             }
             if (!reader.getSession().hasRows("SELECT 1 FROM _slicerelay_schema")) {

@@ -8,6 +8,7 @@ import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
+import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
@@ -60,13 +61,13 @@ final class DatabaseWriter implements AutoCloseable {
         executor = new WorkExecutor(dialect, stateTables, drift);
         selector = new StrategySelector(dialect, minMergedRowCount);
         merger = new PageMerger(dialect, stateTables);
-        dialect.beginTransaction(false);
+        dialect.getTransactions().beginTransaction();
         stateTables.claimDatabase(officeId, sourceId);
         state = stateTables.readState();
         storedSchema = stateTables.readSchema();
         local = LocalState.readState(dialect, stateTables);
         try {
-            dialect.commitTransaction();
+            dialect.getTransactions().commitTransaction();
             if (dialect.getWriteMonitor().pollWrites(local.schema()) && storedSchema != null) {
                 drift.recordExternalWrite();
             }
@@ -135,14 +136,14 @@ final class DatabaseWriter implements AutoCloseable {
         try {
             return stateTables.readExceptionPage(local.schema(), cursor, limit);
         } finally {
-            runOrInvalidate(dialect::rollbackTransaction);
+            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
         }
     }
 
     void applyDelivery(Schema schema, Supplier<Position> to, Iterable<Message.Chunk> chunks, long expectedRowCount)
             throws SQLException {
         if (storedSchema == null) {
-            runOrInvalidate(() -> dialect.prepareStorage(expectedRowCount));
+            runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
         }
         TransactionWork work = new TransactionWork(
                 schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);
@@ -252,7 +253,7 @@ final class DatabaseWriter implements AutoCloseable {
             boolean assumesSameCatalog = false;
             try {
                 SqlAttempt attempt = beginAttempt(strategy, compareSchema(work.schema()));
-                dialect.excludeWriters(lockedTables);
+                dialect.getTransactions().excludeWriters(lockedTables);
                 assumesSameCatalog = executor.assumesSameCatalog(attempt);
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 if (result.isPresent()) {
@@ -283,23 +284,21 @@ final class DatabaseWriter implements AutoCloseable {
 
     private SqlAttempt beginAttempt(ApplyStrategy.Sql strategy, SchemaChange schemaChange) throws SQLException {
         boolean isBulk = strategy instanceof ApplyStrategy.Bulk;
-        if (isBulk || (strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA)) {
-            dialect.prepareLoad();
-        }
         // A migration may rebuild a table by dropping it, which would cascade.
-        boolean suspendsForeignKeys =
-                isBulk || schemaChange == SchemaChange.MIGRATION || strategy == ApplyStrategy.Isolating.ORPHAN_SCAN;
-        dialect.beginTransaction(suspendsForeignKeys);
+        ForeignKeys foreignKeys =
+                isBulk || schemaChange == SchemaChange.MIGRATION ? ForeignKeys.SUSPENDED : ForeignKeys.ENFORCED;
         if (strategy == ApplyStrategy.Isolating.ORPHAN_SCAN) {
-            dialect.scanForOrphansAtCommit();
+            foreignKeys = ForeignKeys.SCANNED;
         }
+        boolean isFirstLoad = strategy instanceof ApplyStrategy.Direct && schemaChange == SchemaChange.FIRST_SCHEMA;
+        dialect.getTransactions().beginTransaction(foreignKeys, isBulk || isFirstLoad);
         boolean mayMaskViolations = false;
-        if (dialect.canMaskViolations()) {
+        if (dialect.getTransactions().canMaskViolations()) {
             pollExternalWrites();
             mayMaskViolations = storedSchema != null
                     && (drift.mayHaveOrphans() || !local.orphanTables().isEmpty());
         }
-        return new SqlAttempt(strategy, !suspendsForeignKeys && !mayMaskViolations);
+        return new SqlAttempt(strategy, foreignKeys == ForeignKeys.ENFORCED && !mayMaskViolations);
     }
 
     /** Commits, and closes the pending changes that a migration has replaced, or has created in vain. */
@@ -319,7 +318,7 @@ final class DatabaseWriter implements AutoCloseable {
         StoredState next = createNextState(work, result.rowCountDelta());
         runOrInvalidate(() -> stateTables.writeState(state, next));
         try {
-            dialect.commitTransaction();
+            dialect.getTransactions().commitTransaction();
         } catch (SQLException e) {
             // Only a constraint violation proves that the commit did not take effect.
             usable = dialect.classifyError(e).isCausedByRow();
@@ -340,7 +339,7 @@ final class DatabaseWriter implements AutoCloseable {
     /** Returns the failure of the rollback, if any. */
     private Optional<SQLException> rollbackWork() {
         try {
-            dialect.rollbackTransaction();
+            dialect.getTransactions().rollbackTransaction();
             local.pending().rollbackTransaction();
             return Optional.empty();
         } catch (SQLException e) {

@@ -143,7 +143,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private boolean isOrphanFree(TableName table) throws SQLException {
         try {
             for (LocalCatalog.LocalForeignKey key : requireNonNull(catalog).getForeignKeysFrom(table)) {
-                if (reader.hasUndetectedOrphan(key)) {
+                if (reader.getRowStatements().hasUndetectedOrphan(key)) {
                     return false;
                 }
             }

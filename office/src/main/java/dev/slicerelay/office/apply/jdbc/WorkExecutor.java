@@ -94,7 +94,7 @@ final class WorkExecutor {
     boolean assumesSameCatalog(SqlAttempt attempt) {
         return attempt.strategy() instanceof ApplyStrategy.Direct
                 && attempt.trustsForeignKeys()
-                && dialect.hasConcurrentWriters();
+                && dialect.getTransactions().hasConcurrentWriters();
     }
 
     /** Runs the migration of a first load without its rows, in a transaction that the caller must roll back. */
@@ -240,7 +240,7 @@ final class WorkExecutor {
     private void finishChanges(ChangeApplier applier) throws SQLException {
         applier.finishChanges();
         // A cascading foreign key that was added after the catalog was read has not been checked.
-        if (dialect.hasConcurrentWriters() && dialect.readCatalogVersion() != catalogVersion) {
+        if (dialect.getTransactions().hasConcurrentWriters() && dialect.readCatalogVersion() != catalogVersion) {
             throw new RejectedWriteException("the office database's constraints changed during the transaction");
         }
     }

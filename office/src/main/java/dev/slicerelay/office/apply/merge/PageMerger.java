@@ -89,11 +89,11 @@ public final class PageMerger {
 
     private SchemaCreation planCreation(Schema schema, SqlAction createSchema) throws SQLException {
         try {
-            dialect.beginTransaction(false);
+            dialect.getTransactions().beginTransaction();
             return new SchemaCreation(dialect, schema, createSchema);
         } finally {
             isConnectionUsable = false;
-            dialect.rollbackTransaction();
+            dialect.getTransactions().rollbackTransaction();
             isConnectionUsable = true;
         }
     }

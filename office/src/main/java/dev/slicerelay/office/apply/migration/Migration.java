@@ -199,7 +199,7 @@ public final class Migration {
             if (!missingKeys.isEmpty()) {
                 additions.add(new SchemaStatements.NewForeignKeys(local.name(), missingKeys, createdTables.get(table)));
             }
-            recordProblem(local, dialect.runInSavepoint(() -> statements.watchWrites(local.name())));
+            recordProblem(local, dialect.getTransactions().runInSavepoint(() -> statements.watchWrites(local.name())));
         }
         if (!additions.isEmpty()) {
             statements.addForeignKeys(additions);
@@ -212,7 +212,7 @@ public final class Migration {
                 IntStream.range(0, schema.tables().size()).filter(tableFilter).toArray()) {
             LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
             for (String sql : objects.listMissingIndexes(table, local)) {
-                SQLException error = dialect.runInSavepoint(() -> session.executeSql(sql));
+                SQLException error = dialect.getTransactions().runInSavepoint(() -> session.executeSql(sql));
                 changedCatalog |= error == null;
                 recordProblem(local, error);
             }

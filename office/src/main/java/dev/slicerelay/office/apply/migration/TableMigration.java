@@ -78,7 +78,7 @@ final class TableMigration {
     }
 
     private void removeColumn(String column) throws SQLException {
-        SQLException error = dialect.runInSavepoint(() -> statements.dropColumn(name, column));
+        SQLException error = dialect.getTransactions().runInSavepoint(() -> statements.dropColumn(name, column));
         if (error != null) {
             LOG.warn(
                     "Column {} of table {} is no longer replicated, and is set to NULL because it cannot be dropped: {}",
@@ -86,7 +86,7 @@ final class TableMigration {
                     name,
                     dialect.describeError(error));
             allowNulls(column, column);
-            if (dialect.runInSavepoint(() -> statements.clearColumn(name, column)) != null) {
+            if (dialect.getTransactions().runInSavepoint(() -> statements.clearColumn(name, column)) != null) {
                 allowGeneratedNulls();
                 statements.clearColumn(name, column);
             }
@@ -176,7 +176,7 @@ final class TableMigration {
         SqlAction retype = isUnknown
                 ? () -> statements.convertColumn(name, previousColumn, column)
                 : () -> statements.retypeColumn(name, column, statements.formatConversion(column.name(), column));
-        if (!columnMapping.retyped() || dialect.runInSavepoint(retype) == null) {
+        if (!columnMapping.retyped() || dialect.getTransactions().runInSavepoint(retype) == null) {
             return;
         }
         // Outdated values may become equal, or have no equivalent in the new type.
@@ -186,7 +186,7 @@ final class TableMigration {
             return;
         }
         allowNulls(previousColumn.name(), column.name());
-        if (dialect.runInSavepoint(retype) != null) {
+        if (dialect.getTransactions().runInSavepoint(retype) != null) {
             statements.retypeColumn(name, column, SchemaMapping.NO_VALUE);
         }
     }

@@ -6,6 +6,7 @@ import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
@@ -89,8 +90,9 @@ final class PostgresRowStatements implements RowStatements {
         loading = true;
         insertedRowCount += rows.size();
         int[] count = new int[1];
-        SQLException error = dialect.runInSavepoint(
-                () -> count[0] = CopyLoader.copyRows(dialect.getSession(), getCopyManager(), table, rows));
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(
+                        () -> count[0] = CopyLoader.copyRows(dialect.getSession(), getCopyManager(), table, rows));
         return error == null ? count[0] : 0;
     }
 
@@ -158,7 +160,7 @@ final class PostgresRowStatements implements RowStatements {
         SqlSession session = dialect.getSession();
         String body = PROBE_REFUSALS.replace("%s", write.formatForRecord("_slicerelay_row"));
         // After any other error, the caller finds the refused row by its own attempts.
-        dialect.runInSavepoint(() -> {
+        dialect.getTransactions().runInSavepoint(() -> {
             executeUpdate(
                     new ArrayStatement("DECLARE _slicerelay_rows CURSOR FOR SELECT * FROM ", write.values(), ""), rows);
             session.executeSql(
@@ -168,7 +170,7 @@ final class PostgresRowStatements implements RowStatements {
                     consumer.accept(result.getRow() - 1, result.getString(1), result.getBoolean(2));
                 }
             });
-            dialect.rollbackToSavepoint();
+            dialect.getTransactions().rollbackToSavepoint();
         });
     }
 
@@ -290,5 +292,16 @@ final class PostgresRowStatements implements RowStatements {
             texts[index] = (String) codec.encodeMatch(match, rows.getRow(index));
         }
         return texts;
+    }
+
+    @Override
+    public boolean hasUndetectedOrphan(LocalForeignKey key) {
+        return false;
+    }
+
+    /** Each attempt costs round trips. With two parts, a batch in which every row fails would cost twice as much. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return Math.ceilDiv(batchSize, 16);
     }
 }

@@ -18,6 +18,7 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import org.postgresql.PGConnection;
 
 /** PostgreSQL's DDL. */
 final class PostgresSchemaStatements extends SchemaStatements {
@@ -74,7 +75,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public boolean canConvert(TableName table, Column from, Column to) throws SQLException {
         String probe = "SELECT count(" + formatConversion(from.name(), to) + ") FROM " + table.toSql();
-        return dialect.runInSavepoint(() -> session.executeSql(probe)) == null;
+        return dialect.getTransactions().runInSavepoint(() -> session.executeSql(probe)) == null;
     }
 
     @Override
@@ -149,7 +150,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
         // The input function of an integer type rejects a fraction, which the cast from numeric rounds.
         for (String type : List.of(to.kind() == ValueKind.INTEGER ? "numeric" : to.sqlType(), "integer")) {
             String probe = "SELECT NULL::" + from.sqlType() + "::" + type + "::" + to.sqlType();
-            if (dialect.runInSavepoint(() -> session.executeSql(probe)) == null) {
+            if (dialect.getTransactions().runInSavepoint(() -> session.executeSql(probe)) == null) {
                 return type;
             }
         }
@@ -166,7 +167,9 @@ final class PostgresSchemaStatements extends SchemaStatements {
     public SqlSession.SqlAction suspendForeignKey(LocalForeignKey key) throws SQLException {
         DroppedKey dropped = dropLocalKey(key);
         return () -> {
-            if (dialect.runInSavepoint(() -> alterTable(key.child(), dropped.formatAddition(key.parentColumns(), "")))
+            if (dialect.getTransactions()
+                            .runInSavepoint(
+                                    () -> alterTable(key.child(), dropped.formatAddition(key.parentColumns(), "")))
                     != null) {
                 alterTable(key.child(), dropped.formatAddition(key.parentColumns(), " NOT VALID"));
             }
@@ -270,5 +273,15 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public void finishWrites() throws SQLException {
         session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
+    }
+
+    @Override
+    public boolean hasStateTable() throws SQLException {
+        return session.hasRows("SELECT 1 WHERE to_regclass('_slicerelay_state') IS NOT NULL");
+    }
+
+    @Override
+    public boolean hasUnicodeEncoding() throws SQLException {
+        return "UTF8".equals(session.getConnection().unwrap(PGConnection.class).getParameterStatus("server_encoding"));
     }
 }

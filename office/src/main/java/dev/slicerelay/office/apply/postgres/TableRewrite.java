@@ -68,8 +68,8 @@ final class TableRewrite {
         SqlAction despiteChecks = () -> runDespiteChecks(table, column, alteration);
         SqlAction withoutTriggers =
                 () -> runSuspended(despiteChecks, "postgres/column-triggers", table.toSql(), column);
-        SQLException error = dialect.runInSavepoint(
-                () -> runSuspended(withoutTriggers, "postgres/column-views", table.toSql(), column));
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(() -> runSuspended(withoutTriggers, "postgres/column-views", table.toSql(), column));
         if (error != null && String.valueOf(error.getSQLState()).startsWith(CONSTRAINT_VIOLATION_CLASS)) {
             throw error;
         }
@@ -93,10 +93,11 @@ final class TableRewrite {
                 table.toSql())) {
             throw new SQLException(refusal + "the table is removed from its publications");
         }
-        SQLException error = dialect.runInSavepoint(() -> runSuspended(
-                () -> runWithoutTriggers(table, () -> freezeRows(leaves)),
-                "postgres/suspended-objects",
-                table.toSql()));
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(() -> runSuspended(
+                        () -> runWithoutTriggers(table, () -> freezeRows(leaves)),
+                        "postgres/suspended-objects",
+                        table.toSql()));
         if (error != null) {
             throw new SQLException(refusal + "the office can reload the table: " + dialect.describeError(error));
         }
@@ -108,7 +109,7 @@ final class TableRewrite {
 
     /** Runs {@code action}, which writes {@code column}. If a row violates a CHECK constraint, the column's become NOT VALID. */
     void runDespiteChecks(TableName table, String column, SqlAction action) throws SQLException {
-        if (dialect.runInSavepoint(action) != null) {
+        if (dialect.getTransactions().runInSavepoint(action) != null) {
             runSuspended(action, "postgres/column-checks", table.toSql(), column);
         }
     }

@@ -40,7 +40,6 @@ final class BulkLoad {
     private final Dialect dialect;
     private final BoundSchema schema;
     private final RunLookahead lookahead;
-    private final long deliveryRowCount;
     /** The length from which a run is written unchecked, and its foreign keys are validated afterwards. */
     private final long minUncheckedRowCount;
 
@@ -63,10 +62,9 @@ final class BulkLoad {
             throws SQLException {
         this.dialect = dialect;
         this.schema = schema;
-        this.deliveryRowCount = deliveryRowCount;
         lookahead = new RunLookahead(chunks);
         requireBulkMode();
-        dialect.beginBulkMode();
+        dialect.getBulkMode().beginWrites();
         minUncheckedRowCount = storedRowCount <= NEGLIGIBLE_ROW_RATIO * deliveryRowCount
                 ? 0
                 : Math.min(
@@ -87,7 +85,7 @@ final class BulkLoad {
         if (runRowCount >= minUncheckedRowCount) {
             unvalidatedKeys.addAll(keys);
         }
-        if (dialect.canDropIndexes()
+        if (dialect.getBulkMode().canDropIndexes()
                 && runRowCount >= MIN_RUN_ROW_COUNT
                 && (runOperation != Operation.UPDATE || chunk.changedColumns() == null)) {
             deferIndexMaintenance(table, firstRow);
@@ -124,14 +122,14 @@ final class BulkLoad {
             }
         }
         for (LocalCatalog.LocalForeignKey key : unvalidatedKeys) {
-            if (dialect.hasOrphanInBulkMode(key)) {
+            if (dialect.getBulkMode().hasOrphan(key)) {
                 throw RejectedWriteException.forOrphan(key.child());
             }
         }
     }
 
     private void requireBulkMode() throws SQLException {
-        if (!dialect.allowsBulkMode()) {
+        if (!dialect.getBulkMode().isAllowed()) {
             throw new RejectedWriteException("a trigger was created after bulk mode had been selected");
         }
     }

@@ -73,7 +73,7 @@ public final class ChangeApplier {
                 dialect,
                 attempt.strategy() instanceof ApplyStrategy.Isolating isolating
                                 && isolating != ApplyStrategy.Isolating.SAVEPOINTS
-                        ? dialect.makeLocalConstraintsImmediate(schema)
+                        ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
         if (schema.getTables().stream()

@@ -61,11 +61,11 @@ public final class ChangeWriter {
         return rowCountDelta;
     }
 
-    /** Runs {@code action} as {@link Dialect#runInSavepoint} does, and throws any error that no row has caused. */
+    /** Runs {@code action} as {@code Transactions.runInSavepoint} does, and throws any error that no row has caused. */
     @Nullable
     SQLException tryAction(SqlAction action) throws SQLException {
         long initialDelta = rowCountDelta;
-        SQLException error = dialect.runInSavepoint(action, true);
+        SQLException error = dialect.getTransactions().runInSavepoint(action, true);
         if (error != null) {
             rowCountDelta = initialDelta;
             if (!dialect.classifyError(error).isCausedByRow()) {
@@ -205,7 +205,7 @@ public final class ChangeWriter {
             onRefusal.accept(changes.getFirst(), error);
             return;
         }
-        int partSize = dialect.getRetryPartSize(changes.size());
+        int partSize = dialect.getRowStatements().getRetryPartSize(changes.size());
         for (int start = 0; start < changes.size(); start += partSize) {
             isolateRefusals(changes.subList(start, Math.min(start + partSize, changes.size())), action, onRefusal);
         }

@@ -93,7 +93,7 @@ final class GroupResolver {
             dependencies.removeBlocked(changes);
         });
         updateGraph = new ChangeGraph(uniqueValues.streamEdges());
-        dialect.deferForeignKeys();
+        dialect.getTransactions().deferForeignKeys();
         SQLException error;
         do {
             error = writer.tryAction(this::attemptGroup);

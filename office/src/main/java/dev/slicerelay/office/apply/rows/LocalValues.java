@@ -83,7 +83,7 @@ public final class LocalValues {
 
     /** Saves the local values of the rows with {@code keys}, which are about to be deleted. */
     void saveRows(BoundTable table, RowBatch keys) throws SQLException {
-        if (!table.getLocalColumns().isEmpty() && dialect.hasConcurrentWriters()) {
+        if (!table.getLocalColumns().isEmpty() && dialect.getTransactions().hasConcurrentWriters()) {
             // The lookup locks the rows, so that no value is committed between the save and the delete.
             statements.findMatches(table.getSizeLookup(), keys, (_, _) -> {});
         }

@@ -46,12 +46,12 @@ public final class StateTables {
     public StateTables(Dialect dialect) throws SQLException {
         this.dialect = dialect;
         session = dialect.getSession();
-        escapesText = !dialect.hasUnicodeEncoding();
+        escapesText = !dialect.getSchemaStatements().hasUnicodeEncoding();
     }
 
     /** Creates the tables, or checks that they belong to this office and upgrades them. */
     public void claimDatabase(String officeId, String sourceId) throws SQLException {
-        if (!dialect.hasStateTable()) {
+        if (!dialect.getSchemaStatements().hasStateTable()) {
             session.executeScript("state-tables");
             createLocalValueTable();
             session.executeScript("migration-tables");

@@ -5,6 +5,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
@@ -158,8 +159,8 @@ final class SqliteRowStatements implements RowStatements {
             return;
         }
         Template insert = getStatements(table).getInsert(false);
-        dialect.runInSavepoint(() -> {
-            long mark = dialect.markRowChanges();
+        dialect.getTransactions().runInSavepoint(() -> {
+            long mark = dialect.getTransactions().markRowChanges();
             for (int index = 0; index < rows.size(); index++) {
                 try {
                     executeRange(session.prepareStatement(insert.sql), insert, rows, index, index + 1, 1);
@@ -171,8 +172,8 @@ final class SqliteRowStatements implements RowStatements {
                     }
                 }
             }
-            if (!dialect.isUnchangedSince(mark)) {
-                dialect.rollbackToSavepoint();
+            if (!dialect.getTransactions().isUnchangedSince(mark)) {
+                dialect.getTransactions().rollbackToSavepoint();
             }
         });
     }
@@ -343,5 +344,16 @@ final class SqliteRowStatements implements RowStatements {
         }
         prepared.clearParameters();
         return count;
+    }
+
+    @Override
+    public boolean hasUndetectedOrphan(LocalCatalog.LocalForeignKey key) throws SQLException {
+        return new OrphanScanner(session).hasOrphan(key);
+    }
+
+    /** A single refused row usually needs no rollback, which after DDL in the transaction reparses the whole schema. */
+    @Override
+    public int getRetryPartSize(int batchSize) {
+        return 1;
     }
 }

@@ -62,7 +62,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         // SQLite records no dependencies, but a rename edits every object that names the table.
         TableName probe = new TableName("", SqlText.OWN_PREFIX + "probe");
         session.executeSql("SAVEPOINT probe");
-        boolean hasObjects = dialect.runInSavepoint(() -> renameTable(table, probe)) != null
+        boolean hasObjects = dialect.getTransactions().runInSavepoint(() -> renameTable(table, probe)) != null
                 || session.hasRows(
                         "SELECT 1 FROM sqlite_schema WHERE type <> 'table' AND instr(sql, ?) AND instr(name, ?) <> 1",
                         probe.toSql(),
@@ -225,7 +225,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
         LocalCatalog catalog = dialect.readCatalog();
         for (NewForeignKeys keys : additions) {
             for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(keys.table())) {
-                if (keys.validate() && dialect.hasUndetectedOrphan(key)) {
+                if (keys.validate() && dialect.getRowStatements().hasUndetectedOrphan(key)) {
                     throw RejectedWriteException.forOrphan(keys.table());
                 }
             }
@@ -372,5 +372,15 @@ final class SqliteSchemaStatements extends SchemaStatements {
         for (String sql : indexesAndTriggers) {
             session.executeSql(sql);
         }
+    }
+
+    @Override
+    public boolean hasStateTable() throws SQLException {
+        return session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = '_slicerelay_state'");
+    }
+
+    @Override
+    public boolean hasUnicodeEncoding() {
+        return true;
     }
 }

@@ -36,7 +36,7 @@ public final class StrategySelector {
             throws SQLException {
         return schemaChange == SchemaChange.NONE
                         && rowCount >= Math.max(MIN_BULK_ROW_COUNT, storedRowCount / SCANNED_ROWS_PER_CHECK)
-                        && dialect.allowsBulkMode()
+                        && dialect.getBulkMode().isAllowed()
                 ? new ApplyStrategy.Bulk()
                 : new ApplyStrategy.Direct();
     }

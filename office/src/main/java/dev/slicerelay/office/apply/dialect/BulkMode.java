@@ -1,0 +1,21 @@
+package dev.slicerelay.office.apply.dialect;
+
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import java.sql.SQLException;
+
+/** Writes with foreign keys suspended, which are then validated for whole tables. */
+public interface BulkMode {
+    /** Returns whether a transaction can suspend foreign keys, with no effect on readers or triggers. */
+    boolean isAllowed() throws SQLException;
+
+    /** Precedes the writes of a transaction in bulk mode. */
+    default void beginWrites() throws SQLException {}
+
+    /** Returns whether dropping an index in a transaction has no effect on readers. */
+    default boolean canDropIndexes() {
+        return true;
+    }
+
+    /** Scans for a row that violates {@code key}, at the end of the transaction. */
+    boolean hasOrphan(LocalCatalog.LocalForeignKey key) throws SQLException;
+}

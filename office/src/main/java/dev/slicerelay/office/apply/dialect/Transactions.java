@@ -1,0 +1,102 @@
+package dev.slicerelay.office.apply.dialect;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The transactions and savepoints of one connection. Not thread-safe. */
+public abstract class Transactions {
+    protected final Dialect dialect;
+    protected final SqlSession session;
+
+    /** How a transaction treats foreign keys. A database may enforce them regardless. */
+    public enum ForeignKeys {
+        ENFORCED,
+        SUSPENDED,
+        /** Suspended, but the commit fails if a scan finds more orphans than at the start. */
+        SCANNED
+    }
+
+    protected Transactions(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+    }
+
+    /** Starts an ordinary write transaction. */
+    public void beginTransaction() throws SQLException {
+        beginTransaction(ForeignKeys.ENFORCED, false);
+    }
+
+    /** Starts a write transaction. {@code isLoad}, which affects only speed, means that it inserts many rows and migrates no table. */
+    public abstract void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException;
+
+    /** Returns whether other connections can commit during a write transaction. */
+    public abstract boolean hasConcurrentWriters();
+
+    /** Returns whether an orphan that already exists can hide a new one from the check at commit. */
+    public abstract boolean canMaskViolations();
+
+    /** Keeps other connections from writing or locking rows of {@code tables} during the transaction. Readers continue. */
+    public void excludeWriters(List<Table> tables) throws SQLException {}
+
+    /** Defers every foreign key that can be deferred until the end of the transaction. */
+    public abstract void deferForeignKeys() throws SQLException;
+
+    /** Makes local constraints fail a statement, not the transaction. Returns the check to run after each write. */
+    public abstract SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException;
+
+    public abstract void commitTransaction() throws SQLException;
+
+    /** Rolls back the transaction, if one is open. */
+    public abstract void rollbackTransaction() throws SQLException;
+
+    public abstract long markRowChanges() throws SQLException;
+
+    /** Returns whether the transaction can continue after an error with its rows as they were at {@code mark}. */
+    public abstract boolean isUnchangedSince(long mark) throws SQLException;
+
+    /**
+     * Runs {@code action}, and undoes it if it fails. Returns its error, or null. Throws the error if it is transient or
+     * has ended the transaction.
+     */
+    public @Nullable SQLException runInSavepoint(SqlAction action) throws SQLException {
+        return runInSavepoint(action, false);
+    }
+
+    /** If {@code writesOnlyRows}, a failure that left no row changed needs no rollback. */
+    public @Nullable SQLException runInSavepoint(SqlAction action, boolean writesOnlyRows) throws SQLException {
+        long mark = markRowChanges();
+        session.executeUpdate("SAVEPOINT _slicerelay");
+        try {
+            action.run();
+        } catch (SQLException error) {
+            if (dialect.classifyError(error) == Dialect.ErrorClass.TRANSIENT) {
+                throw error;
+            }
+            try {
+                if (!writesOnlyRows || !isUnchangedSince(mark)) {
+                    rollbackToSavepoint();
+                }
+                session.executeUpdate("RELEASE _slicerelay");
+                return error;
+            } catch (SQLException rollbackError) {
+                error.addSuppressed(rollbackError);
+                throw error;
+            }
+        }
+        session.executeUpdate("RELEASE _slicerelay");
+        return null;
+    }
+
+    /** Undoes the writes of the current {@link #runInSavepoint} action so far. */
+    public void rollbackToSavepoint() throws SQLException {
+        session.executeUpdate("ROLLBACK TO _slicerelay");
+    }
+
+    /** Adapts the storage to a slice of about {@code rowCount} rows, before its first delivery. It affects only speed. */
+    public void prepareStorage(long rowCount) throws SQLException {}
+}

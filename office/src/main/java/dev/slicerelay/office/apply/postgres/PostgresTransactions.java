@@ -1,0 +1,105 @@
+package dev.slicerelay.office.apply.postgres;
+
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.Transactions;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** The transactions of a PostgreSQL connection. */
+final class PostgresTransactions extends Transactions {
+    private static final String DEFER_CONSTRAINTS = "SET CONSTRAINTS ALL DEFERRED";
+    private static final String CATALOG_VERSION_QUERY = SqlText.loadResource("postgres/catalog-version");
+
+    private final PostgresRowStatements rowStatements;
+    /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
+    private boolean needsDeferral;
+
+    PostgresTransactions(Dialect dialect, PostgresRowStatements rowStatements) {
+        super(dialect);
+        this.rowStatements = rowStatements;
+    }
+
+    /** Also defers any constraint that has become deferrable. */
+    long readCatalogVersion() throws SQLException {
+        try (ResultSet result = session.prepareStatement(CATALOG_VERSION_QUERY).executeQuery()) {
+            result.next();
+            if (result.getBoolean(2) && !needsDeferral) {
+                session.executeUpdate(DEFER_CONSTRAINTS);
+            }
+            needsDeferral = result.getBoolean(2);
+            return result.getLong(1);
+        }
+    }
+
+    @Override
+    public void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException {
+        if (isLoad) {
+            rowStatements.prepareLoad();
+        }
+        if (needsDeferral) {
+            session.executeUpdate(DEFER_CONSTRAINTS);
+        }
+    }
+
+    @Override
+    public void excludeWriters(List<Table> tables) throws SQLException {
+        TableLocks.lockTables(
+                session, tables.stream().map(dialect::getTableName).toList(), "EXCLUSIVE");
+    }
+
+    @Override
+    public boolean hasConcurrentWriters() {
+        return true;
+    }
+
+    @Override
+    public boolean canMaskViolations() {
+        return false;
+    }
+
+    @Override
+    public void deferForeignKeys() {
+        // beginTransaction has deferred them.
+    }
+
+    @Override
+    public SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException {
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
+        for (LocalForeignKey key : schema.getReplicatedKeys()) {
+            if (key.deferrable()) {
+                session.executeSql(
+                        "SET CONSTRAINTS " + new TableName(key.child().namespace(), key.name()).toSql() + " DEFERRED");
+            }
+        }
+        return () -> {};
+    }
+
+    @Override
+    public void commitTransaction() throws SQLException {
+        rowStatements.endTransaction();
+        session.getConnection().commit();
+    }
+
+    @Override
+    public void rollbackTransaction() throws SQLException {
+        rowStatements.endTransaction();
+        session.getConnection().rollback();
+    }
+
+    @Override
+    public long markRowChanges() {
+        return 0;
+    }
+
+    @Override
+    public boolean isUnchangedSince(long mark) {
+        return false;
+    }
+}
