@@ -1,8 +1,11 @@
 package dev.slicerelay.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAck;
 import dev.slicerelay.delivery.DeliveryState.AwaitingAnswer;
+import dev.slicerelay.delivery.DeliveryState.AwaitingTurn;
 import dev.slicerelay.delivery.DeliveryState.AwaitingWritable;
 import dev.slicerelay.delivery.DeliveryState.Idle;
 import dev.slicerelay.delivery.DeliveryState.ProcessingAnswer;
@@ -39,6 +42,7 @@ final class DeliveryLoop {
     private final DeliveryOptions options;
     private final SessionObserver observer;
     private final HorizonWaiters horizonWaiters;
+    private final TransferSchedulers schedulers;
     private final Link link;
     private final SessionExecutor executor;
     private final Ledger ledger;
@@ -75,6 +79,9 @@ final class DeliveryLoop {
     /** The position in this connection's last Commit. */
     private @Nullable Position committedPosition;
 
+    /** The throttle of this connection's last transfer. */
+    private @Nullable TransferThrottle throttle;
+
     private boolean pollPending;
     private long lastCommitNanos;
     private long sentRowCount;
@@ -85,6 +92,7 @@ final class DeliveryLoop {
             DeliveryOptions options,
             SessionObserver observer,
             HorizonWaiters horizonWaiters,
+            TransferSchedulers schedulers,
             Link link,
             SessionExecutor executor,
             Ledger ledger,
@@ -97,6 +105,7 @@ final class DeliveryLoop {
         this.options = options;
         this.observer = observer;
         this.horizonWaiters = horizonWaiters;
+        this.schedulers = schedulers;
         this.link = link;
         this.executor = executor;
         this.ledger = ledger;
@@ -142,6 +151,9 @@ final class DeliveryLoop {
         CompletableFuture<Work> work = state.getUnfinishedWork();
         enterState(new Stopped());
         auditor.stop();
+        if (throttle != null) {
+            throttle.releaseTurn();
+        }
         return work.thenApply(Work::retainResumablePart);
     }
 
@@ -241,6 +253,7 @@ final class DeliveryLoop {
 
     void onWritable() {
         if (state instanceof AwaitingWritable(Transfer transfer)) {
+            requireNonNull(throttle).onWritable(runtime.getNanos() - stateEnteredNanos);
             continueTransfer(transfer);
         } else if (state instanceof AwaitingAck(Transfer transfer)) {
             transfer.releaseBudget();
@@ -346,6 +359,7 @@ final class DeliveryLoop {
         phase = transfer.getPhase();
         expectedRowCount = begin.expectedRowCount();
         pacer.onDeliveryBegun(runtime.getNanos());
+        throttle = createThrottle(transfer);
         link.send(begin);
         if (transfer.getId() == Transfer.INLINE_ID) {
             transfer.encodeSmallRows(options.turnBytes()).forEach(link::send);
@@ -353,9 +367,20 @@ final class DeliveryLoop {
         continueTransfer(transfer);
     }
 
+    private TransferThrottle createThrottle(Transfer transfer) {
+        return new TransferThrottle(
+                schedulers.getScheduler(phase),
+                TransferThrottle.computeDeadline(runtime.getNanos(), transfer.countUpserts()),
+                () -> executor.execute(() -> encodeChunks(transfer)),
+                executor::scheduleTask,
+                options.turnBytes());
+    }
+
     private void continueTransfer(Transfer transfer) {
+        TransferThrottle currentThrottle = requireNonNull(throttle);
         sentRowCount = transfer.getSentRowCount();
         if (transfer.isComplete()) {
+            currentThrottle.releaseTurn();
             committedPosition = sliceWithheld.getAsBoolean() ? Position.NONE : transfer.getTarget();
             link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));
             lastCommitNanos = runtime.getNanos();
@@ -364,27 +389,39 @@ final class DeliveryLoop {
                 transfer.releaseBudget();
             }
         } else if (transfer.needsCatchUp()) {
+            currentThrottle.releaseTurn();
             runTransferStep(
                     planner.createCatchUpExecutor(runtime, transfer.getTarget()),
                     transfer,
                     () -> planner.appendCatchUp(transfer));
-        } else if (link.isWritable()) {
-            runTransferStep(
-                    phase == Phase.LIVE ? chooseLiveExecutor(expectedRowCount) : runtime.bulkExecutor(),
-                    transfer,
-                    () -> new Work.Sending(transfer, transfer.encodeChunks(options.turnBytes())));
-        } else {
+        } else if (!link.isWritable()) {
             enterState(new AwaitingWritable(transfer));
+        } else if (transfer.isAwaitingBudget() || currentThrottle.tryStartStep()) {
+            // A transfer in the queue of the budget blocks those behind it, so it must not wait for a turn as well.
+            encodeChunks(transfer);
+        } else {
+            transfer.releaseBudget();
+            enterState(new AwaitingTurn(transfer));
         }
         link.flush();
     }
 
+    private void encodeChunks(Transfer transfer) {
+        runTransferStep(
+                phase == Phase.LIVE ? chooseLiveExecutor(expectedRowCount) : runtime.bulkExecutor(),
+                transfer,
+                () -> new Work.Sending(transfer, transfer.encodeChunks(options.turnBytes())));
+    }
+
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
     private void runTransferStep(Executor worker, Transfer transfer, Supplier<Work> step) {
+        long startByteCount = transfer.getSentByteCount();
         awaitWork(new Work.Sending(transfer).continueOn(worker, step), next -> {
-            if (next instanceof Work.Sending && transfer.isThrottled()) {
+            if (next instanceof Work.Sending && transfer.isAwaitingBudget()) {
+                requireNonNull(throttle).releaseTurn();
                 executor.scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
             } else if (next instanceof Work.Sending sending) {
+                requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
                 sending.chunks().forEach(link::send);
                 continueTransfer(transfer);
             } else {

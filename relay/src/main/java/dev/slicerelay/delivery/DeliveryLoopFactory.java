@@ -14,6 +14,7 @@ final class DeliveryLoopFactory {
     private final SessionObserver observer;
     private final HorizonWaiters horizonWaiters;
     private final AuditBudget auditBudget;
+    private final TransferSchedulers schedulers;
 
     DeliveryLoopFactory(
             DeliveryRuntime runtime,
@@ -26,6 +27,7 @@ final class DeliveryLoopFactory {
         this.observer = observer;
         this.horizonWaiters = horizonWaiters;
         this.auditBudget = auditBudget;
+        schedulers = new TransferSchedulers(options.turnCount());
     }
 
     DeliveryLoop createLoop(
@@ -42,6 +44,7 @@ final class DeliveryLoopFactory {
                 options,
                 observer,
                 horizonWaiters,
+                schedulers,
                 link,
                 executor,
                 ledger,

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param inlineEntryCount the largest delivery that is planned on the link's own thread
  * @param chunkBytes the uncompressed size at which a chunk ends
  * @param turnBytes what a transfer may encode before the next office has its turn
+ * @param turnCount how many large transfers on fast links send at once; see {@link TransferScheduler}
  * @param largeRowBytes the total size of the rows above {@code chunkBytes} that all transfers may have in memory
  */
 public record DeliveryOptions(
@@ -24,6 +25,7 @@ public record DeliveryOptions(
         int inlineEntryCount,
         int chunkBytes,
         int turnBytes,
+        int turnCount,
         long largeRowBytes) {
     public static final DeliveryOptions DEFAULT = new DeliveryOptions(
             Duration.ofMillis(160),
@@ -33,5 +35,6 @@ public record DeliveryOptions(
             4096,
             256 << 10,
             128 << 10,
+            Math.max(8, Runtime.getRuntime().availableProcessors() * 3 / 2),
             Runtime.getRuntime().maxMemory() / 16);
 }

@@ -19,6 +19,9 @@ sealed interface DeliveryState {
     /** The link's outbound buffer is full. */
     record AwaitingWritable(Transfer transfer) implements DeliveryState {}
 
+    /** The transfer is queued in the {@link TransferScheduler}. */
+    record AwaitingTurn(Transfer transfer) implements DeliveryState {}
+
     /** The commit is sent. The transfer stays resumable, because the link may lose its last chunks. */
     record AwaitingAck(Transfer transfer) implements DeliveryState {}
 
@@ -35,10 +38,13 @@ sealed interface DeliveryState {
                                 || next instanceof Working
                                 || next instanceof AwaitingAnswer
                                 || next instanceof AwaitingWritable
+                                || next instanceof AwaitingTurn
                                 || next instanceof AwaitingAck;
                     case AwaitingAnswer _ -> next instanceof ProcessingAnswer;
                     case ProcessingAnswer _ -> next instanceof AwaitingAnswer || next instanceof Working;
-                    case AwaitingWritable _ -> next instanceof Working || next instanceof AwaitingWritable;
+                    case AwaitingWritable _ ->
+                        next instanceof Working || next instanceof AwaitingWritable || next instanceof AwaitingTurn;
+                    case AwaitingTurn _ -> next instanceof Working;
                     case AwaitingAck _ -> next instanceof Idle;
                     case Stopped _ -> false;
                 };
@@ -48,7 +54,7 @@ sealed interface DeliveryState {
     default boolean isAwaitingOffice() {
         return switch (this) {
             case AwaitingAnswer _, AwaitingWritable _, AwaitingAck _ -> true;
-            case Idle _, Working _, ProcessingAnswer _, Stopped _ -> false;
+            case Idle _, Working _, ProcessingAnswer _, AwaitingTurn _, Stopped _ -> false;
         };
     }
 
@@ -61,6 +67,7 @@ sealed interface DeliveryState {
             case AwaitingAnswer awaiting ->
                 CompletableFuture.completedFuture(new Work.Comparing(awaiting.reconciliation()));
             case AwaitingWritable awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
+            case AwaitingTurn awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
             case AwaitingAck awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
         };
     }

@@ -31,7 +31,7 @@ final class Transfer implements AutoCloseable {
 
     private long requiredHorizon;
     private boolean hasBudgetRequest;
-    private boolean throttled;
+    private boolean awaitsBudget;
 
     private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
 
@@ -68,6 +68,10 @@ final class Transfer implements AutoCloseable {
 
     int getSlot() {
         return plans.getLast().getSlot();
+    }
+
+    long countUpserts() {
+        return plans.getFirst().countUpserts();
     }
 
     long getSentRowCount() {
@@ -144,15 +148,15 @@ final class Transfer implements AutoCloseable {
 
     /** Encodes small rows, or else one large row. Returns no chunk if the {@link LargeRowBudget} is exhausted. */
     List<Chunk> encodeChunks(int maxBytes) {
-        if (!throttled) {
+        if (!awaitsBudget) {
             releaseBudget();
         }
         RowGroup group = readGroup();
         int byteCount =
                 generation.encoder().getLargeRowBytes(group, cursors.getLast().row());
         hasBudgetRequest |= byteCount > 0;
-        throttled = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(this, byteCount);
-        if (throttled) {
+        awaitsBudget = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(this, byteCount);
+        if (awaitsBudget) {
             return List.of();
         }
 
@@ -160,8 +164,8 @@ final class Transfer implements AutoCloseable {
     }
 
     /** Returns whether the last {@link #encodeChunks} found the budget exhausted. */
-    boolean isThrottled() {
-        return throttled;
+    boolean isAwaitingBudget() {
+        return awaitsBudget;
     }
 
     /** Records that no link holds the chunks encoded so far. */

@@ -62,6 +62,15 @@ public final class Plan implements AutoCloseable {
         return count;
     }
 
+    /** Returns the number of inserts and updates. */
+    public long countUpserts() {
+        long count = 0;
+        for (StoredGroup group : groups) {
+            count += group.operation() == Operation.DELETE ? 0 : group.rowCount();
+        }
+        return count;
+    }
+
     public RowGroup readGroup(int index) {
         return groups.get(index).readGroup(storage);
     }

@@ -171,7 +171,7 @@ public final class RelayNode implements AutoCloseable {
                 createExecutor("large-live", liveThreadCount),
                 createExecutor("catch-up", backgroundThreadCount),
                 createExecutor("planning", backgroundThreadCount),
-                createExecutor("bulk", backgroundThreadCount),
+                createExecutor("bulk", liveThreadCount),
                 createExecutor("audit", 2));
     }
 

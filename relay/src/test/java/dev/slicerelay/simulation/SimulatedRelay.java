@@ -63,6 +63,7 @@ final class SimulatedRelay {
                 environment.chooseInt(0, 16, 64, 4096),
                 environment.chooseInt(1, 100, 1 << 18),
                 environment.chooseInt(1, 200, 1 << 17),
+                environment.chooseInt(1, 1, 2, 12),
                 environment.chooseInt(1, 1 << 20));
         instance = createInstance();
         instance.process().kill();

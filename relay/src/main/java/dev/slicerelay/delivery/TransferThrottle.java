@@ -1,0 +1,107 @@
+package dev.slicerelay.delivery;
+
+import java.time.Duration;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which steps of one transfer on one connection need a turn of the {@link TransferScheduler}, and how long they hold
+ * it. Owned by the link's thread.
+ *
+ * <p>A step spends <i>credit</i>, which accrues only while the link is not writable, at a rate that a slow link cannot exceed.
+ *
+ * <ul>
+ *   <li>Without credit, as on a fast link, a step waits for the transfers with earlier deadlines.
+ *   <li>With some credit it is urgent. The initial credit covers a small transfer, and fills the buffers of a large one.
+ *   <li>With much credit it needs no turn. Congestion makes every link look slow, so a link gets there only by staying slow
+ *       after the turns have ended the congestion (journal/transfer-order.md).
+ * </ul>
+ */
+final class TransferThrottle {
+    /** With the default step of 128 KiB, this exceeds the socket's and the link's buffers together. */
+    private static final int INITIAL_CREDIT_STEP_COUNT = 5;
+
+    private static final int SLOW_LINK_CREDIT_STEP_COUNT = 10;
+    private static final int MAX_CREDIT_STEP_COUNT = 14;
+
+    /** The blocked time that earns one step. With the default step, links up to 26 Mbit/s count as slow. */
+    private static final long CREDIT_STEP_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** How long a link that is not writable keeps its turn. Other transfers then use the network until it is writable. */
+    private static final long TURN_TIMEOUT_NANOS = Duration.ofMillis(7).toNanos();
+
+    /** Short transfers overtake long ones, but only for a time that is proportional to the long one's size. */
+    private static final long DEADLINE_NANOS_PER_ROW = 20_000;
+
+    private final TransferScheduler scheduler;
+    private final long deadlineNanos;
+    private final Runnable grantHandler;
+    private final ObjLongConsumer<Runnable> timer;
+    private final long stepBytes;
+
+    private long creditBytes;
+    private TransferScheduler.@Nullable Request request;
+    private long stepCount;
+
+    /** {@code timer} runs a task on the link's thread after a delay in nanoseconds. */
+    TransferThrottle(
+            TransferScheduler scheduler,
+            long deadlineNanos,
+            Runnable grantHandler,
+            ObjLongConsumer<Runnable> timer,
+            int stepBytes) {
+        this.scheduler = scheduler;
+        this.deadlineNanos = deadlineNanos;
+        this.grantHandler = grantHandler;
+        this.timer = timer;
+        this.stepBytes = stepBytes;
+        creditBytes = INITIAL_CREDIT_STEP_COUNT * this.stepBytes;
+    }
+
+    /** Deletes do not count, because they are small and revoke rows. The losers of a move therefore precede its gainers. */
+    static long computeDeadline(long nowNanos, long upsertCount) {
+        return nowNanos + upsertCount * DEADLINE_NANOS_PER_ROW;
+    }
+
+    /** Returns whether the next step may start now. If not, it may start when the grant handler runs. */
+    boolean tryStartStep() {
+        if (stepCount++ == 0 || creditBytes >= SLOW_LINK_CREDIT_STEP_COUNT * stepBytes) {
+            releaseTurn();
+            return true;
+        }
+        TransferScheduler.Request previous = request;
+        request = new TransferScheduler.Request(creditBytes > 0, deadlineNanos, grantHandler);
+        return scheduler.requestTurn(request, previous);
+    }
+
+    /** Records the end of a step, whose chunks the link is about to write. */
+    void onStepEncoded(long byteCount) {
+        // The overdraft is limited so that a link that was fast, or one large row, does not hide a slow link for long.
+        creditBytes = Math.max(creditBytes - byteCount, -stepBytes);
+        if (request == null) {
+            return;
+        }
+        long encodedStepCount = stepCount;
+        timer.accept(
+                () -> {
+                    if (stepCount == encodedStepCount) {
+                        releaseTurn();
+                    }
+                },
+                TURN_TIMEOUT_NANOS);
+    }
+
+    /** Records that the link is writable again after {@code blockedNanos}. */
+    void onWritable(long blockedNanos) {
+        creditBytes =
+                Math.min(creditBytes + stepBytes * blockedNanos / CREDIT_STEP_NANOS, MAX_CREDIT_STEP_COUNT * stepBytes);
+    }
+
+    /** Releases the turn, or leaves the queue. */
+    void releaseTurn() {
+        if (request != null) {
+            scheduler.releaseTurn(request);
+            request = null;
+        }
+    }
+}
