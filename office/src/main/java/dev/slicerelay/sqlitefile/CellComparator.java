@@ -6,12 +6,24 @@ import java.io.IOException;
 final class CellComparator {
     private final KeyOrder order;
     private final int keyFieldCount;
+    /** 1 in an index, where an odd abbreviation is inexact. */
+    private final long indexBit;
+    /** 1 if a key has more fields than an abbreviation covers. */
+    private final long longKeyBit;
+
     private final RecordReader leftReader = new RecordReader();
     private final RecordReader rightReader = new RecordReader();
 
     CellComparator(KeyOrder order) {
         this.order = order;
         keyFieldCount = order.getFieldCount();
+        indexBit = order.isIndex() ? 1 : 0;
+        longKeyBit = keyFieldCount > 2 ? 1 : 0;
+    }
+
+    /** Returns whether only one key has the given abbreviation. */
+    boolean identifiesKey(long highKey, long lowKey) {
+        return ((highKey | lowKey | longKeyBit) & indexBit) == 0;
     }
 
     int compareKeys(CellList left, int leftIndex, CellList right, int rightIndex) throws IOException {

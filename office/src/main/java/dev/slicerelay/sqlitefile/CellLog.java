@@ -3,7 +3,6 @@ package dev.slicerelay.sqlitefile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 
 /** Changes as cells. Consecutive blocks that are already in ascending order become a run without being read again. */
 final class CellLog extends ChangeLog {
@@ -11,7 +10,6 @@ final class CellLog extends ChangeLog {
     private static final int MIN_RUN_BLOCK_COUNT = 8;
 
     private final CellComparator comparator;
-    private final List<SpillFile.Extent> unsortedExtents = new ArrayList<>();
     /** The indexes in {@link #unsortedExtents} of the blocks that are strictly ascending. */
     private final BitSet ascendingBlocks = new BitSet();
     /** The indexes of the ascending blocks that continue the order of an ascending predecessor. */
@@ -103,6 +101,7 @@ final class CellLog extends ChangeLog {
             group.reserveCapacity(changeCount, byteCount);
             for (SpillFile.Extent extent : unsortedExtents.subList(start, end)) {
                 space.getFile().readBlock(extent, group);
+                space.getFile().releaseExtent(extent);
             }
             writeRun(group);
         }

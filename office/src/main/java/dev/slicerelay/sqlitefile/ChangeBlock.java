@@ -1,5 +1,6 @@
 package dev.slicerelay.sqlitefile;
 
+import java.io.IOException;
 import java.util.Arrays;
 
 /** Changes in the form of cells. A cell holds its whole payload, even if that needs overflow pages in a b-tree. */
@@ -10,8 +11,26 @@ final class ChangeBlock extends CellList {
     /** 1 for a delete, and 0 for an insert or replacement. */
     byte[] deleteFlags = new byte[0];
 
+    /** Whether the changes are {@link PackedEntries}, whose abbreviations identify their records. */
+    boolean isPacked;
+    /** Whether {@link #bytes} and {@link #bounds} are invalid until {@link #encodeCells} is called. */
+    boolean lacksCells;
+
     ChangeBlock(KeyOrder order) {
         super(order);
+    }
+
+    /** Precedes any access to the cells. Deletes and reference checks need only the keys, and never call it. */
+    void encodeCells() {
+        if (lacksCells) {
+            PackedEntries.encodeCells(this);
+        }
+    }
+
+    @Override
+    void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
+        encodeCells();
+        super.wrapKey(index, reader, fieldCount);
     }
 
     int getByteCount() {
@@ -57,6 +76,7 @@ final class ChangeBlock extends CellList {
     }
 
     void copyChange(ChangeBlock source, int index) {
+        source.encodeCells();
         int size = source.getCellSize(index);
         if (!hasCapacity(size)) {
             reserveCapacity(1, size);

@@ -13,6 +13,7 @@ public final class ChangeCursor {
     int endIndex;
 
     private final ChangeLog log;
+    private final boolean isIndex;
     private final CellComparator comparator;
     /** A binary heap of the unfinished runs other than {@link #currentRun}, by next key and then newest first. */
     private final RunReader[] heap;
@@ -23,6 +24,7 @@ public final class ChangeCursor {
     /** Merges {@code runs}, which are ordered from oldest to newest, and reports dropped changes to {@code log}. */
     ChangeCursor(ChangeLog log, List<RunReader> runs) throws IOException {
         this.log = log;
+        isIndex = log.order.isIndex();
         comparator = new CellComparator(log.order);
         block = runs.getFirst().block;
         heap = new RunReader[runs.size()];
@@ -49,14 +51,22 @@ public final class ChangeCursor {
 
     /** Returns the rowid of a row, or the second field of an integer entry. */
     public long getRowid() {
-        return block.order.isIndex() ? readEntryField(1) : block.highKeys[index];
+        return isIndex ? readEntryField(1) : block.highKeys[index];
     }
 
     /** Returns whether the change is an index entry that consists of two integers. */
     public boolean isIntegerEntry() {
+        return block.isPacked ? hasPackedInteger() : hasIntegerCell();
+    }
+
+    private boolean hasPackedInteger() {
+        return block.highKeys[index] >= 0;
+    }
+
+    private boolean hasIntegerCell() {
         byte[] bytes = block.bytes;
         int offset = block.getCellOffset(index);
-        return block.order.isIndex()
+        return isIndex
                 && bytes[offset] > 0
                 && bytes[offset + 1] == 3
                 && SerialTypes.isInteger(bytes[offset + 2])
@@ -65,10 +75,11 @@ public final class ChangeCursor {
 
     /** Returns the first field of an integer entry. */
     public long getIntegerValue() {
-        return readEntryField(0);
+        return block.isPacked ? block.highKeys[index] >> 1 : readEntryField(0);
     }
 
     private long readEntryField(int fieldIndex) {
+        block.encodeCells();
         byte[] bytes = block.bytes;
         int typesOffset = block.getCellOffset(index) + 2;
         int valueOffset = typesOffset + 2 + fieldIndex * SerialTypes.getSize(bytes[typesOffset]);
@@ -77,16 +88,26 @@ public final class ChangeCursor {
 
     /** Returns the array that holds the change's record until the cursor advances. */
     public byte[] getBytes() {
+        block.encodeCells();
         return block.bytes;
     }
 
     public int getOffset() {
+        block.encodeCells();
         return block.getPayloadOffset(index);
     }
 
     /** Returns the length of the record, which is 0 for the delete of a row. */
     public int getLength() {
+        block.encodeCells();
         return block.getPayloadSize(index);
+    }
+
+    /** Advances until a change has been dropped or at most one run remains. */
+    void skipToDroppedChange() throws IOException {
+        while (heapSize > 0 && !log.hasDroppedChanges) {
+            advanceRange();
+        }
     }
 
     /** Selects the run with the least key, and as many of its changes as precede those of all other runs. */

@@ -15,6 +15,7 @@ abstract class ChangeLog {
     final SortSpace space;
     final KeyOrder order;
     final List<List<SpillFile.Extent>> runs = new ArrayList<>();
+    final List<SpillFile.Extent> unsortedExtents = new ArrayList<>();
     boolean hasDroppedChanges;
 
     ChangeLog(SortSpace space, KeyOrder order) {
@@ -36,7 +37,10 @@ abstract class ChangeLog {
     abstract void discardChanges();
 
     final void sortChanges() throws IOException {
-        sortSpilledBlocks();
+        if (!unsortedExtents.isEmpty()) {
+            spillBuffer();
+            sortSpilledBlocks();
+        }
         sortBuffer();
         // Only adjacent runs are merged, so that their order still decides among equal keys.
         for (int start = 0; runs.size() > MAX_RUN_COUNT; start = start + 2 < runs.size() ? start + 1 : 0) {

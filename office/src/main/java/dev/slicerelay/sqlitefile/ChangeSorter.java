@@ -117,12 +117,13 @@ public final class ChangeSorter {
         return new ChangeCursor(cells, runs);
     }
 
-    /** Returns whether a key had several changes. The result is final once a cursor has reached its end. */
-    public boolean hasDroppedChanges() {
+    /** Sorts the changes, and returns whether a key has had more than one. */
+    public boolean hasDroppedChanges() throws IOException {
+        openCursor().skipToDroppedChange();
         return cells.hasDroppedChanges || packedEntries.hasDroppedChanges;
     }
 
-    /** Removes all changes and releases their memory. */
+    /** Removes all changes and releases their memory. Open cursors become invalid. */
     public void discardChanges() {
         packedEntries.discardChanges();
         cells.discardChanges();

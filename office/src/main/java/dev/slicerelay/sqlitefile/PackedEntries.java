@@ -67,7 +67,8 @@ final class PackedEntries {
         block.reserveCapacity(count, count * (CELL_HEADER_SIZE + 2 * Integer.BYTES));
         block.count = count;
         unpackKeys(entries, count, block.highKeys, block.lowKeys, block.deleteFlags);
-        encodeCells(entries, count, block.bytes, block.bounds);
+        block.isPacked = true;
+        block.lacksCells = true;
     }
 
     private static void unpackKeys(long[] entries, int count, long[] highKeys, long[] lowKeys, byte[] deleteFlags) {
@@ -80,36 +81,47 @@ final class PackedEntries {
         }
     }
 
-    /** Writes each cell backwards. Each number takes four bytes, of which the next write replaces the unused ones. */
-    private static void encodeCells(long[] entries, int count, byte[] bytes, int[] bounds) {
-        int offset = bytes.length;
-        for (int index = 0; index < count; index++) {
-            int end = offset;
-            int rowid = (int) entries[index] >>> 1;
-            int rowidType = rowid >= 1 << 15 ? getLargeType(rowid) : getSmallType(rowid);
-            Encoding.writeInt(bytes, offset - Integer.BYTES, rowid);
-            offset -= rowid > 1 ? rowidType : 0;
-            int value = (int) (entries[index] >>> VALUE_SHIFT) - 1;
-            int valueType = value >= 1 << 15 ? getLargeType(value) : getSmallType(value);
-            Encoding.writeInt(bytes, offset - Integer.BYTES, value);
-            offset -= CELL_HEADER_SIZE + (value > 1 ? valueType : 0);
-            bytes[offset] = (byte) (end - offset - 1);
+    static void encodeCells(ChangeBlock block) {
+        block.lacksCells = false;
+        for (int index = 0; index < block.count; ) {
+            index = encodeSimilarCells(block, index);
+        }
+    }
+
+    /** Encodes the consecutive entries that have the serial types of the first one, and returns the index after them. */
+    private static int encodeSimilarCells(ChangeBlock block, int fromIndex) {
+        long[] highKeys = block.highKeys;
+        long[] lowKeys = block.lowKeys;
+        byte[] bytes = block.bytes;
+        int valueType = getSerialType(highKeys[fromIndex]);
+        int rowidType = getSerialType(lowKeys[fromIndex]);
+        int rowidSize = SerialTypes.getSize(rowidType);
+        int cellSize = CELL_HEADER_SIZE + SerialTypes.getSize(valueType) + rowidSize;
+        int offset = block.bounds[fromIndex];
+        int index = fromIndex;
+        do {
+            // Each number takes four bytes, of which the next write replaces the unused ones.
+            Encoding.writeInt(bytes, offset - Integer.BYTES, (int) (lowKeys[index] >> 1));
+            Encoding.writeInt(bytes, offset - rowidSize - Integer.BYTES, (int) (highKeys[index] >> 1));
+            offset -= cellSize;
+            bytes[offset] = (byte) (cellSize - 1);
             bytes[offset + 1] = CELL_HEADER_SIZE - 1;
             bytes[offset + 2] = (byte) valueType;
             bytes[offset + 3] = (byte) rowidType;
-            bounds[index + 1] = offset;
-        }
+            block.bounds[++index] = offset;
+        } while (index < block.count
+                && getSerialType(highKeys[index]) == valueType
+                && getSerialType(lowKeys[index]) == rowidType);
+        return index;
     }
 
-    // These two equal SerialTypes.getIntegerType for packed numbers, and are short enough for C1 to inline.
-    private static int getLargeType(int number) {
-        return number >= 1 << 23 ? 4 : 3;
+    private static int getSerialType(long abbreviation) {
+        return abbreviation < 1 << 16 ? getShortSerialType(abbreviation) : abbreviation < 1 << 24 ? 3 : 4;
     }
 
-    private static int getSmallType(int number) {
-        if (number > 1) {
-            return number > Byte.MAX_VALUE ? 2 : 1;
-        }
-        return number < 0 ? SerialTypes.NULL : SerialTypes.ZERO + number;
+    private static int getShortSerialType(long abbreviation) {
+        return abbreviation < 0
+                ? SerialTypes.NULL
+                : abbreviation >= 1 << 8 ? 2 : SerialTypes.getIntegerType(abbreviation >> 1);
     }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 
 /** Changes as {@link PackedEntries}. */
 final class PackedEntryLog extends ChangeLog {
-    private final List<SpillFile.Extent> unsortedExtents = new ArrayList<>();
     private long[] buffer = new long[0];
     private int count;
 
@@ -58,6 +57,7 @@ final class PackedEntryLog extends ChangeLog {
         int entryCount = 0;
         for (SpillFile.Extent extent : group) {
             file.readEntries(extent, entries, entryCount);
+            file.releaseExtent(extent);
             entryCount += extent.changeCount();
         }
         int keptCount = sortEntries(entries, entryCount);

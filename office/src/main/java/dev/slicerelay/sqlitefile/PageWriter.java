@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats and writes the pages of one b-tree level. Cells are given in the layout of a {@link CellList}. */
 final class PageWriter {
+    private static final byte[] ZEROS = new byte[512];
+
     private final PageStore pages;
     private final boolean isIndex;
     private final byte[] image;
@@ -77,7 +79,11 @@ final class PageWriter {
         image[headerOffset] = TreePage.getPageType(isIndex, isLeaf);
         Encoding.writeShort(image, headerOffset + TreePage.CELL_COUNT_OFFSET, cellCount);
         Encoding.writeShort(image, headerOffset + TreePage.CONTENT_START_OFFSET, contentOffset);
-        Arrays.fill(image, TreePage.getPointersOffset(pageNumber, isLeaf) + 2 * cellCount, contentOffset, (byte) 0);
+        int gapOffset = TreePage.getPointersOffset(pageNumber, isLeaf) + 2 * cellCount;
+        // C1 compiles Arrays.fill to a loop over single bytes.
+        for (; gapOffset < contentOffset; gapOffset += ZEROS.length) {
+            System.arraycopy(ZEROS, 0, image, gapOffset, Math.min(ZEROS.length, contentOffset - gapOffset));
+        }
         pages.writePage(pageNumber, image);
     }
 }

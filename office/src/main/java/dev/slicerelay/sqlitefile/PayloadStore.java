@@ -13,8 +13,9 @@ final class PayloadStore {
     final PageStore pages;
     final KeyOrder order;
     final int maxLocalSize;
+    /** A cell with overflow pages holds at least this many bytes of its payload. */
+    final int minLocalSize;
 
-    private final int minLocalSize;
     private final int overflowCapacity;
     private byte[] page = new byte[0];
 

@@ -11,14 +11,24 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
 
-/** An append-only temporary file of blocks. On POSIX systems it has no name while it is open. */
+/**
+ * A temporary file of blocks, which has no name on POSIX systems. Sorted blocks overwrite the unsorted ones, because
+ * new pages of the page cache cost more CPU time than the copy.
+ */
 final class SpillFile implements Closeable {
     static final int MAX_BLOCK_CHANGE_COUNT = 4096;
     static final int MAX_BLOCK_BYTE_COUNT = 64 * 1024;
 
-    /** The position of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0. */
-    record Extent(long position, int changeCount, int byteCount) {
+    record Range(long position, int length) {}
+
+    /** The storage of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0. */
+    record Extent(List<Range> ranges, int changeCount, int byteCount) {
         boolean isPacked() {
             return byteCount == 0;
         }
@@ -30,6 +40,7 @@ final class SpillFile implements Closeable {
             .order(ByteOrder.nativeOrder());
     private final LongBuffer longs = buffer.asLongBuffer();
     private final IntBuffer integers = buffer.asIntBuffer();
+    private final Deque<Range> freeRanges = new ArrayDeque<>();
     private long size;
 
     SpillFile(Path directory) throws IOException {
@@ -41,21 +52,21 @@ final class SpillFile implements Closeable {
     }
 
     Extent writeEntries(long[] entries, int fromIndex, int count) throws IOException {
-        Extent extent = new Extent(size, count, 0);
+        Extent extent = new Extent(new ArrayList<>(2), count, 0);
         longs.put(0, entries, fromIndex, count);
-        writeBuffer(count * Long.BYTES);
+        writeBuffer(extent, count * Long.BYTES);
         return extent;
     }
 
     void readEntries(Extent extent, long[] target, int targetIndex) throws IOException {
-        readBuffer(extent.position, extent.changeCount * Long.BYTES);
+        readBuffer(extent.ranges.iterator(), extent.changeCount * Long.BYTES);
         longs.get(0, target, targetIndex, extent.changeCount);
     }
 
     /** Writes the high keys, the low keys of an index, the cell offsets, the delete flags and the cells. */
     Extent writeBlock(ChangeBlock block) throws IOException {
         int count = block.count;
-        Extent extent = new Extent(size, count, block.getByteCount());
+        Extent extent = new Extent(new ArrayList<>(2), count, block.getByteCount());
         int keyCount = block.order.isIndex() ? 2 * count : count;
         int flagsOffset = keyCount * Long.BYTES + count * Integer.BYTES;
         longs.put(0, block.highKeys, 0, count).put(count, block.lowKeys, 0, keyCount - count);
@@ -65,7 +76,7 @@ final class SpillFile implements Closeable {
         for (int offset = block.bounds[count]; offset < block.bytes.length; headerSize = 0) {
             int length = Math.min(block.bytes.length - offset, buffer.capacity() - headerSize);
             buffer.put(headerSize, block.bytes, offset, length);
-            writeBuffer(headerSize + length);
+            writeBuffer(extent, headerSize + length);
             offset += length;
         }
         return extent;
@@ -81,39 +92,66 @@ final class SpillFile implements Closeable {
         int headerSize = flagsOffset + count;
         int[] bounds = block.bounds;
         int end = bounds[firstIndex];
-        long position = extent.position;
+        Iterator<Range> ranges = extent.ranges.iterator();
         for (int offset = end - extent.byteCount; offset < end; headerSize = 0) {
             int length = Math.min(end - offset, buffer.capacity() - headerSize);
-            readBuffer(position, headerSize + length);
+            readBuffer(ranges, headerSize + length);
             if (headerSize > 0) {
                 longs.get(0, block.highKeys, firstIndex, count).get(count, block.lowKeys, firstIndex, keyCount - count);
                 integers.get(2 * keyCount, bounds, firstIndex + 1, count);
                 buffer.get(flagsOffset, block.deleteFlags, firstIndex, count);
             }
             buffer.get(headerSize, block.bytes, offset, length);
-            position += headerSize + length;
             offset += length;
         }
         block.count += count;
         int shift = end - extent.byteCount - bounds[block.count];
-        for (int index = firstIndex + count; index > firstIndex; index--) {
+        for (int index = firstIndex + count; shift != 0 && index > firstIndex; index--) {
             bounds[index] += shift;
         }
     }
 
-    private void writeBuffer(int length) throws IOException {
-        buffer.limit(length);
-        while (buffer.hasRemaining()) {
-            size += channel.write(buffer, size);
+    /** Lets later blocks overwrite {@code extent}. */
+    void releaseExtent(Extent extent) {
+        for (Range range : extent.ranges) {
+            freeRanges.addLast(range);
+        }
+    }
+
+    private void writeBuffer(Extent extent, int length) throws IOException {
+        for (int offset = 0; offset < length; offset = buffer.position()) {
+            Range range = allocateRange(length - offset);
+            extent.ranges.add(range);
+            buffer.limit(offset + range.length);
+            while (buffer.hasRemaining()) {
+                channel.write(buffer, range.position + buffer.position() - offset);
+            }
         }
         buffer.clear();
     }
 
-    private void readBuffer(long position, int length) throws IOException {
-        buffer.limit(length);
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, position + buffer.position()) < 0) {
-                throw new EOFException("the spill file ends before offset " + (position + length));
+    private Range allocateRange(int maxLength) {
+        Range range = freeRanges.pollFirst();
+        if (range == null) {
+            size += maxLength;
+            return new Range(size - maxLength, maxLength);
+        }
+        if (range.length <= maxLength) {
+            return range;
+        }
+        freeRanges.addFirst(new Range(range.position + maxLength, range.length - maxLength));
+        return new Range(range.position, maxLength);
+    }
+
+    /** Reads what one call of {@link #writeBuffer} wrote. */
+    private void readBuffer(Iterator<Range> ranges, int length) throws IOException {
+        for (int offset = 0; offset < length; offset = buffer.position()) {
+            Range range = ranges.next();
+            buffer.limit(offset + range.length);
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, range.position + buffer.position() - offset) < 0) {
+                    throw new EOFException("the spill file ends before offset " + (range.position + range.length));
+                }
             }
         }
         buffer.clear();

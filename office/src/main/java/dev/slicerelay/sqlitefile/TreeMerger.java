@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * is opened instead. This replaces splitting and rebalancing. Memory is a few pages for each level.
  */
 final class TreeMerger {
+    /** Bounds the look-ahead that is wasted if a delete ends a sequence of inserts. */
+    private static final int MAX_INSERT_COUNT = 64;
+
     private final PayloadStore payloads;
     private final KeyOrder order;
     private final int rootPageNumber;
@@ -41,6 +44,9 @@ final class TreeMerger {
     private int passedSeparatorIndex;
     private boolean hasChange;
     private boolean isLeafReplaced;
+    /** The first cell of the page being merged that has been neither appended nor removed. */
+    private int remainingIndex;
+
     private byte[] cell = new byte[0];
 
     TreeMerger(
@@ -149,96 +155,125 @@ final class TreeMerger {
         TreePage leaf = path[depth];
         LevelBuilder builder = builders[depth];
         isLeafReplaced = false;
-        int remainingIndex = mergeCells(builder, leaf, 0, leaf.count, separators == null);
-        if (!isLeafReplaced) {
-            if (depth == 0 || tryPassSubtree(depth, leaf.pageNumber, separators, separatorIndex)) {
-                return;
-            }
-            replaceLeaf();
+        mergeCells(builder, leaf, 0, leaf.count, separators == null);
+        if (!isLeafReplaced && (depth == 0 || tryPassSubtree(depth, leaf.pageNumber, separators, separatorIndex))) {
+            return;
         }
-        appendCells(builder, leaf, remainingIndex, leaf.count, false);
+        keepCells(builder, leaf, leaf.count);
         if (separators != null) {
             lowerBound.saveCell(separators, separatorIndex);
             if (order.isIndex()) {
-                remainingIndex = mergeCells(builder, separators, separatorIndex, separatorIndex + 1, false);
-                appendCells(builder, separators, remainingIndex, separatorIndex + 1, false);
+                mergeCells(builder, separators, separatorIndex, separatorIndex + 1, false);
+                keepCells(builder, separators, separatorIndex + 1);
             }
         }
     }
 
-    private void replaceLeaf() throws IOException {
-        isLeafReplaced = true;
-        lastDepth = levelCount - 1;
-        builders[lastDepth].replacePage(path[lastDepth], lastDepth == 0);
-    }
-
     /**
-     * Applies the changes up to the last key in a range of {@code page}, or all if {@code isLast}. Returns the index of
-     * the first cell that has been neither appended nor removed.
+     * Applies the changes up to the last key in a range of {@code page}, or all if {@code isLast}. Leaves the cells from
+     * {@link #remainingIndex} on to the caller.
      */
-    private int mergeCells(LevelBuilder builder, TreePage page, int fromIndex, int toIndex, boolean isLast)
+    private void mergeCells(LevelBuilder builder, TreePage page, int fromIndex, int toIndex, boolean isLast)
             throws IOException {
-        int remainingIndex = fromIndex;
+        remainingIndex = fromIndex;
         int position = fromIndex;
         for (; hasChange; hasChange = changes.advanceChange()) {
             ChangeBlock block = changes.block;
             int index = changes.index;
-            int found = comparator.searchCells(page, position, toIndex, block, index, order.getFieldCount());
-            int keptEnd = found < 0 ? ~found : found;
-            if (keptEnd == toIndex && !isLast) {
-                break;
+            long highKey = block.highKeys[index];
+            long lowKey = block.lowKeys[index];
+            position = CellComparator.skipSmallerKeys(page, position, toIndex, highKey, lowKey);
+            boolean isFound =
+                    position < toIndex && page.highKeys[position] == highKey && page.lowKeys[position] == lowKey;
+            if (isFound && !comparator.identifiesKey(highKey, lowKey)) {
+                int found = comparator.searchCells(page, position, toIndex, block, index, order.getFieldCount());
+                isFound = found >= 0;
+                position = isFound ? found : ~found;
             }
-            position = found < 0 ? keptEnd : found + 1;
-            RecordWriter substitute = null;
-            if (listener != null) {
-                if (found >= 0) {
-                    page.wrapRecord(found, oldRecord);
-                }
-                substitute = listener.acceptChange(changes, found < 0 ? null : oldRecord);
-            }
-            boolean isDelete = block.deleteFlags[index] != 0;
-            boolean isVerbatim = !isDelete && substitute == null && block.getCellSize(index) <= payloads.maxLocalSize;
-            if (found < 0 ? isDelete : isVerbatim && isSameCell(page, found, block, index)) {
-                continue;
-            }
-            if (!isLeafReplaced) {
-                replaceLeaf();
-            }
-            if (remainingIndex < keptEnd) {
-                appendCells(builder, page, remainingIndex, keptEnd, false);
-            }
-            remainingIndex = position;
-            if (found >= 0) {
-                page.freeOverflowPages(found);
-            }
-            if (isVerbatim) {
-                if (listener == null && (position < toIndex || isLast)) {
-                    changes.index = findLastInsert(page, position, position == toIndex);
-                }
-                appendCells(builder, block, index, changes.index + 1, true);
-            } else if (!isDelete) {
-                appendRecord(builder, substitute);
+            if (isFound) {
+                changeCell(builder, page, position++);
+            } else if (position == toIndex && !isLast) {
+                return;
+            } else if (block.deleteFlags[index] == 0) {
+                insertCells(builder, page, position, position == toIndex);
+            } else if (listener != null) {
+                listener.acceptChange(changes, null);
             }
         }
-        return remainingIndex;
     }
 
-    /** Returns the index of the last of the consecutive changes that can be copied before a cell of {@code page}. */
-    private int findLastInsert(TreePage page, int cellIndex, boolean isUnbounded) {
-        ChangeBlock block = changes.block;
-        int index = changes.index + 1;
-        int endIndex = changes.endIndex;
-        long highKey = isUnbounded ? Long.MAX_VALUE : page.highKeys[cellIndex];
-        long lowKey = isUnbounded ? Long.MAX_VALUE : page.lowKeys[cellIndex];
-        int maxSize = payloads.maxLocalSize;
-        while (index < endIndex
-                && (block.highKeys[index] < highKey
-                        || (block.highKeys[index] == highKey && block.lowKeys[index] < lowKey))
-                && block.deleteFlags[index] == 0
-                && block.getCellSize(index) <= maxSize) {
-            index++;
+    /** Deletes or replaces the cell that has the key of the current change. */
+    private void changeCell(LevelBuilder builder, TreePage page, int cellIndex) throws IOException {
+        RecordWriter substitute = null;
+        if (listener != null) {
+            page.wrapRecord(cellIndex, oldRecord);
+            substitute = listener.acceptChange(changes, oldRecord);
         }
-        return index - 1;
+        ChangeBlock block = changes.block;
+        int index = changes.index;
+        boolean isDelete = block.deleteFlags[index] != 0;
+        boolean isVerbatim = false;
+        if (!isDelete && substitute == null) {
+            block.encodeCells();
+            isVerbatim = block.getCellSize(index) <= payloads.maxLocalSize;
+            if (isVerbatim && isSameCell(page, cellIndex, block, index)) {
+                return;
+            }
+        }
+        if (remainingIndex < cellIndex || !isLeafReplaced) {
+            keepCells(builder, page, cellIndex);
+        }
+        remainingIndex++;
+        if (page.getCellSize(cellIndex) > payloads.minLocalSize) {
+            page.freeOverflowPages(cellIndex);
+        }
+        if (isVerbatim) {
+            appendCells(builder, block, index, index + 1, true);
+        } else if (!isDelete) {
+            appendRecord(builder, substitute);
+        }
+    }
+
+    /**
+     * Inserts the current change before a cell of {@code page}, together with the following inserts that need no more
+     * than a copy. Leaves the cursor at the last one inserted.
+     */
+    private void insertCells(LevelBuilder builder, TreePage page, int cellIndex, boolean isUnbounded)
+            throws IOException {
+        keepCells(builder, page, cellIndex);
+        ChangeBlock block = changes.block;
+        block.encodeCells();
+        int firstIndex = changes.index;
+        int endIndex = isUnbounded
+                ? changes.endIndex
+                : CellComparator.skipSmallerKeys(
+                        block,
+                        firstIndex + 1,
+                        Math.min(changes.endIndex, firstIndex + MAX_INSERT_COUNT),
+                        page.highKeys[cellIndex],
+                        page.lowKeys[cellIndex]);
+        int index = firstIndex;
+        for (; index < endIndex && block.deleteFlags[index] == 0; index++) {
+            changes.index = index;
+            RecordWriter substitute = listener == null ? null : listener.acceptChange(changes, null);
+            if (substitute != null || block.getCellSize(index) > payloads.maxLocalSize) {
+                appendCells(builder, block, firstIndex, index, true);
+                appendRecord(builder, substitute);
+                firstIndex = index + 1;
+            }
+        }
+        appendCells(builder, block, firstIndex, index, true);
+    }
+
+    /** Appends the cells from {@link #remainingIndex} to {@code toIndex}, and so replaces the open leaf. */
+    private void keepCells(LevelBuilder builder, TreePage page, int toIndex) throws IOException {
+        if (!isLeafReplaced) {
+            isLeafReplaced = true;
+            lastDepth = levelCount - 1;
+            builder.replacePage(path[lastDepth], lastDepth == 0);
+        }
+        appendCells(builder, page, remainingIndex, toIndex, false);
+        remainingIndex = toIndex;
     }
 
     private static boolean isSameCell(CellList left, int leftIndex, CellList right, int rightIndex) {
@@ -253,7 +288,7 @@ final class TreeMerger {
 
     private void appendCells(LevelBuilder builder, CellList cells, int fromIndex, int toIndex, boolean areNew)
             throws IOException {
-        if (uniquenessChecker != null && fromIndex < toIndex) {
+        if (uniquenessChecker != null) {
             uniquenessChecker.acceptEntries(cells, fromIndex, toIndex, areNew);
         }
         builder.appendCells(cells, fromIndex, toIndex);

@@ -23,8 +23,10 @@ final class UniquenessChecker {
         return isPreviousNew;
     }
 
-    /** Requires a range that is not empty. */
     void acceptEntries(CellList entries, int fromIndex, int toIndex, boolean areNew) throws IOException {
+        if (fromIndex == toIndex) {
+            return;
+        }
         if (isPreviousNew || (areNew && previous.isPresent())) {
             checkPair(previous, 0, entries, fromIndex);
         }

@@ -1,5 +1,6 @@
 package dev.slicerelay.architecture;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -48,6 +49,23 @@ class ImportRulesTest {
                 "office.apply.migration",
                 "office.apply.merge",
                 "office.apply.jdbc");
+    }
+
+    @Test
+    void sqliteFileFormatKnowsNothingOfSlices() {
+        classes()
+                .that()
+                .resideInAPackage("dev.slicerelay.sqlitefile..")
+                .should()
+                .onlyDependOnClassesThat()
+                .resideInAnyPackage(
+                        "dev.slicerelay.sqlitefile..",
+                        "dev.slicerelay.io..",
+                        "java..",
+                        "com.sun.nio.file..",
+                        "org.jspecify..",
+                        "org.slf4j..")
+                .check(CLASSES);
     }
 
     /** Asserts that no package in {@code names} depends on a later one. */
