@@ -37,6 +37,10 @@ extends the file is written directly, and the rest through the cache.
 The roofline for 73 MB is about 30 ms: 14 for the checksum, 12 for the writes, and one copy. The 342 MB take 60 to 90 ms for each 73 MB,
 compilation included. The first `begin` of a JVM costs another 45 to 75 ms, mostly method handles that `FileChannel.map` generates.
 
+One transaction of 2.4 GB, across the lock-byte page, took 53 ms for each 73 MB, and every page was in place after its checkpoint. The
+process peaked at 79 MiB. The table of each page's frame spills to a file beyond 2 MiB, but SQLite's own mapping of the wal-index
+takes 4 MiB per GB of WAL, as it does after a load through SQL.
+
 Not built: a thread that overlaps direct writes with the merge. A write in flight could land after an error had released the lock, and a
 machine in a move has other work for the core.
 
@@ -44,7 +48,7 @@ machine in a move has other work for the core.
 
 A checkpoint used to wait only while offices queued, so the first offices of a move would checkpoint during the others' merges. That of
 any commit over 16 MiB now waits 5 to 30 s at random, and again while the machine is contended. It first reads the WAL sequentially, because
-the frames are not cached and SQLite reads them in page order. Neither change was measured alone.
+the frames are not cached and SQLite reads them in page order. Neither change was measured alone. The pass took 0.6 s for 72 MB.
 
 Copying in Java would save the page cache of the WAL again, and a system call per page. Rejected: locks taken from Java do not exclude an
 embedding application's own checkpoints.
