@@ -94,15 +94,34 @@ public final class RowBlock implements Row {
     }
 
     private boolean isNullAt(int nullOffset, int row) {
-        return nullOffset >= 0 && (data[nullOffset + (row >>> 3)] & (1 << (row & 7))) != 0;
+        return nullOffset >= 0 && isBitSet(nullOffset, row);
+    }
+
+    private boolean isBitSet(int bitmapOffset, int row) {
+        return (data[bitmapOffset + (row >>> 3)] & (1 << (row & 7))) != 0;
+    }
+
+    /** Returns the varint of each row, with 0 for a NULL. */
+    private long[] readVarints(ByteReader input, int nullOffset) {
+        int valueCount = rowCount;
+        for (int row = 0; nullOffset >= 0 && row < rowCount; row++) {
+            valueCount -= isBitSet(nullOffset, row) ? 1 : 0;
+        }
+        long[] result = new long[rowCount];
+        input.readVarints(result, valueCount);
+        for (int row = rowCount - 1; row >= valueCount; row--) {
+            result[row] = isBitSet(nullOffset, row) ? 0 : result[--valueCount];
+        }
+        return result;
     }
 
     private long[] readLongs(ByteReader input, int nullOffset, boolean delta) {
-        long[] result = new long[rowCount];
+        long[] result = readVarints(input, nullOffset);
+        long previousMask = delta ? -1 : 0;
         long previous = 0;
-        for (int row = 0; row < rowCount; row++) {
+        for (int row = 0; row < result.length; row++) {
             if (!isNullAt(nullOffset, row)) {
-                previous = input.readSigned() + (delta ? previous : 0);
+                previous = ByteReader.decodeZigzag(result[row]) + (previous & previousMask);
                 result[row] = previous;
             }
         }
@@ -110,13 +129,19 @@ public final class RowBlock implements Row {
     }
 
     private long[] readByteStrings(ByteReader input, int nullOffset) {
-        long[] result = new long[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            result[row] = isNullAt(nullOffset, row) ? 0 : input.readLength();
+        long[] result = readVarints(input, nullOffset);
+        int start = input.skip(0);
+        long offset = start;
+        for (int row = 0; row < result.length; row++) {
+            long length = result[row];
+            if (length < 0 || length > data.length - offset) {
+                throw new MalformedDataException(
+                        "expected " + length + " bytes at offset " + offset + " of " + data.length);
+            }
+            result[row] = offset << 32 | length;
+            offset += length;
         }
-        for (int row = 0; row < rowCount; row++) {
-            result[row] |= (long) input.skip((int) result[row]) << 32;
-        }
+        input.skip((int) offset - start);
         return result;
     }
 }

@@ -55,6 +55,27 @@ public final class TreeCursor {
         return seekPrefix(record, 1);
     }
 
+    /**
+     * Follows a {@link #seekRowid} or {@link #seekInteger} of {@code value} that returned false. No key starts with an integer
+     * from {@code value} up to the result, which is exclusive.
+     */
+    public long findGapEnd(long value) {
+        int level = depth;
+        while (level >= 0 && positions[level] == path[level].count) {
+            level--;
+        }
+        if (!order.isIndex()) {
+            // The key in a table's interior page may be that of a deleted row, which only shortens the gap.
+            return level < 0 ? Long.MAX_VALUE : path[level].highKeys[positions[level]];
+        }
+        boolean isDescending = order.computeHighKey(1) < order.computeHighKey(0);
+        if (isDescending || level < 0) {
+            return isDescending ? value : Long.MAX_VALUE;
+        }
+        long highKey = path[level].highKeys[positions[level]];
+        return KeyOrder.isExact(highKey) ? highKey >> 1 : value;
+    }
+
     /** Returns the record that the last seek found. It is valid until the next call of this cursor. */
     public RecordReader readRecord() throws IOException {
         path[depth].wrapRecord(positions[depth], record);

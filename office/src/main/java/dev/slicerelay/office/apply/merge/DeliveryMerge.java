@@ -9,7 +9,6 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.sql.TableName;
-import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -80,8 +79,7 @@ final class DeliveryMerge {
             Table table = schema.getTable(tableIndex);
             TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
             validator.watchTable(merge);
-            converter = new ChunkConverter(
-                    (SqliteValueCodec) dialect.getRowStatements().getCodec(), table, merge, rowBuffer);
+            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, rowBuffer);
             converters.put(tableIndex, converter);
         }
         return converter;

@@ -2,8 +2,8 @@ package dev.slicerelay.office.apply.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
-import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
@@ -42,7 +42,7 @@ final class Fields {
         RecordWriter writer = new RecordWriter();
         writer.startRecord();
         for (Object value : values) {
-            SqliteValueCodec.appendObject(writer, value, SqliteAffinity.BLOB);
+            FieldEncoder.appendObject(writer, value, SqliteAffinity.BLOB);
         }
         return finishRecord(writer, new RecordReader());
     }

@@ -50,7 +50,7 @@ public final class PageMerger {
             PreparedMerge prepared;
             try {
                 prepared = prepareMerge(request, space);
-            } catch (MergeDeclinedException | IOException e) {
+            } catch (MergeDeclinedException | IOException | SQLException e) {
                 return declineMerge(e);
             }
             MergeOutcome outcome;
@@ -65,7 +65,11 @@ public final class PageMerger {
         }
     }
 
-    private static MergeOutcome declineMerge(Exception cause) {
+    /** Rethrows a failure, such as a lock timeout, after which the whole delivery is retried. */
+    private MergeOutcome declineMerge(Exception cause) throws SQLException {
+        if (cause instanceof SQLException error && dialect.classifyError(error) == Dialect.ErrorClass.TRANSIENT) {
+            throw error;
+        }
         return new MergeOutcome.Declined(cause.getMessage() == null ? cause.toString() : cause.getMessage());
     }
 
@@ -105,7 +109,7 @@ public final class PageMerger {
         try {
             editor = new DatabaseEditor(transaction);
             merged = writePages(request, prepared, editor);
-        } catch (MergeDeclinedException | IOException e) {
+        } catch (MergeDeclinedException | IOException | SQLException e) {
             return declineMerge(e);
         }
         editor.commitChanges();

@@ -6,8 +6,8 @@ import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
-import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
 import dev.slicerelay.sqlitefile.ChangeCursor;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.RecordReader;
@@ -17,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -34,7 +35,8 @@ final class ReferenceValidator {
     private final Map<String, List<KeyReference>> references;
     private final Map<String, TableMerge> merges = new HashMap<>();
     private final List<Check> parentChecks = new ArrayList<>();
-    private final List<Check> childChecks = new ArrayList<>();
+    /** Grouped by the referenced table and fields, so that one pass over the removed values serves all children. */
+    private final Map<List<Object>, List<Check>> childChecks = new LinkedHashMap<>();
 
     /** The values to look up for one foreign key, in the field order of the tree at its other end. */
     private record Check(BoundReference key, EntryChanges values) {}
@@ -55,7 +57,9 @@ final class ReferenceValidator {
                 parentChecks.add(new Check(key, merge.trackValues(key.childFields(), EntryChanges.Filter.ADDED)));
             }
             if (reference.parent().name().equals(name)) {
-                childChecks.add(new Check(key, merge.trackValues(key.parentFields(), EntryChanges.Filter.REMOVED)));
+                childChecks
+                        .computeIfAbsent(List.of(name, key.parentFields()), _ -> new ArrayList<>())
+                        .add(new Check(key, merge.trackValues(key.parentFields(), EntryChanges.Filter.REMOVED)));
             }
         }
     }
@@ -106,10 +110,10 @@ final class ReferenceValidator {
                 validateAddedValues(check, values, editor);
             }
         }
-        for (Check check : childChecks) {
-            ValueCursor values = openValues(check, true);
+        for (List<Check> checks : childChecks.values()) {
+            ValueCursor values = openValues(checks.getFirst(), true);
             if (values.advanceValue()) {
-                validateRemovedValues(check, values, editor);
+                validateRemovedValues(checks, values, editor);
             }
         }
     }
@@ -133,32 +137,43 @@ final class ReferenceValidator {
         } while (values.advanceValue());
     }
 
-    private void validateRemovedValues(Check check, ValueCursor values, DatabaseEditor editor)
+    private void validateRemovedValues(List<Check> checks, ValueCursor values, DatabaseEditor editor)
             throws IOException, SQLException {
-        TreeProbe parents = new TreeProbe(editor, catalog, requireParentTree(check));
-        KeyReference reference = check.key().reference();
-        List<Integer> uniqueFields = requireParentTree(check).getUniqueFields();
-        // The action would run even if another row took over the referenced values.
-        if (reference.hasAction()
-                && !uniqueFields.equals(
-                        requireNonNull(merges.get(reference.parent().name()))
-                                .getRows()
-                                .getKeyFields())) {
+        TreeLayout parentTree = requireParentTree(checks.getFirst());
+        List<Integer> uniqueFields = parentTree.getUniqueFields();
+        TreeProbe parents = new TreeProbe(editor, catalog, parentTree);
+        List<BoundReference> keys = new ArrayList<>();
+        TreeProbe[] children = new TreeProbe[checks.size()];
+        for (Check check : checks) {
+            requireNoAction(check.key().reference(), uniqueFields);
+            TreeLayout childTree = check.key().childTree();
+            if (childTree == null) {
+                scanChildren(check, parents);
+            } else {
+                children[keys.size()] = new TreeProbe(editor, catalog, childTree);
+                keys.add(check.key());
+            }
+        }
+        int childCount = keys.size();
+        do {
+            for (int child = 0; child < childCount; child++) {
+                if (values.isContainedIn(children[child])
+                        && !parents.containsPrefix(
+                                values.reorderFields(keys.get(child).parentFields(), uniqueFields),
+                                uniqueFields.size())) {
+                    throw createChildFailure(keys.get(child).reference());
+                }
+            }
+        } while (values.advanceValue());
+    }
+
+    /** Another row can take over values other than the key, and an action would run nevertheless. */
+    private void requireNoAction(KeyReference reference, List<Integer> referencedFields) {
+        TableMerge parent = requireNonNull(merges.get(reference.parent().name()));
+        if (reference.hasAction() && !referencedFields.equals(parent.getRows().getKeyFields())) {
             throw new MergeDeclinedException(
                     reference.child(), "has a foreign key with an action to table " + reference.parent());
         }
-        if (check.key().childTree() == null) {
-            scanChildren(check, parents);
-            return;
-        }
-        TreeProbe children = new TreeProbe(editor, catalog, check.key().childTree());
-        do {
-            if (values.isContainedIn(children)
-                    && !parents.containsPrefix(
-                            values.reorderFields(check.key().parentFields(), uniqueFields), uniqueFields.size())) {
-                throw createChildFailure(reference);
-            }
-        } while (values.advanceValue());
     }
 
     /** SQL sees the rows from before the merge. It returns the referenced values, each of which must still exist. */
@@ -191,7 +206,7 @@ final class ReferenceValidator {
             while (result.next()) {
                 writer.startRecord();
                 for (int column = 1; column <= fields.size(); column++) {
-                    SqliteValueCodec.appendObject(writer, result.getObject(column), SqliteAffinity.BLOB);
+                    FieldEncoder.appendObject(writer, result.getObject(column), SqliteAffinity.BLOB);
                 }
                 if (!parents.containsPrefix(Fields.finishRecord(writer, reader), fields.size())) {
                     throw createChildFailure(reference);

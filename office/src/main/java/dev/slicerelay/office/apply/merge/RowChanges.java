@@ -94,15 +94,11 @@ final class RowChanges {
 
     /** Sorts the changes, and returns whether a key has occurred more than once. */
     boolean sortChanges() throws IOException {
-        ChangeCursor cursor = sorter.openCursor();
-        boolean hasMoreChanges = true;
-        while (hasMoreChanges) {
-            hasMoreChanges = cursor.advanceChange();
-        }
-        if (sorter.hasDroppedChanges() && !isKeyBytewise) {
+        boolean hasRepeatedKey = sorter.hasDroppedChanges();
+        if (hasRepeatedKey && !isKeyBytewise) {
             throw createEqualKeysFailure();
         }
-        return sorter.hasDroppedChanges();
+        return hasRepeatedKey;
     }
 
     /** Returns the changes in the order of {@code tree}, each starting with its key, or null if that is not the key's tree. */

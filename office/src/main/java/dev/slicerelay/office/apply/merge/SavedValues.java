@@ -13,8 +13,8 @@ import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
-import dev.slicerelay.office.apply.sqlite.SqliteValueCodec;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
@@ -106,13 +106,13 @@ final class SavedValues {
             RecordWriter writer = new RecordWriter();
             writer.startRecord();
             for (Object part : entry.key()) {
-                SqliteValueCodec.appendObject(writer, part, SqliteAffinity.TEXT);
+                FieldEncoder.appendObject(writer, part, SqliteAffinity.TEXT);
             }
             if (row.isText(field)) {
                 writer.appendField(row, field);
             } else {
                 // A record may hold a REAL as an integer.
-                SqliteValueCodec.appendObject(writer, entry.value(), SqliteAffinity.BLOB);
+                FieldEncoder.appendObject(writer, entry.value(), SqliteAffinity.BLOB);
             }
             entries.putRow(0, Fields.finishRecord(writer, new RecordReader()));
         }
@@ -147,7 +147,7 @@ final class SavedValues {
             isStorable = entry.value() == null
                     ? !column.notNull()
                     : !(entry.value() instanceof Number && affinity == SqliteAffinity.TEXT);
-            SqliteValueCodec.appendObject(writer, entry.value(), affinity);
+            FieldEncoder.appendObject(writer, entry.value(), affinity);
         }
         if (!isStorable) {
             throw new MergeDeclinedException(

@@ -9,6 +9,9 @@ import java.io.IOException;
 final class TreeProbe {
     private final TreeCursor cursor;
     private final boolean isKeyedByRowid;
+    // No key starts with an integer from gapStart up to gapEnd, which is exclusive.
+    private long gapStart;
+    private long gapEnd;
 
     TreeProbe(DatabaseEditor editor, LayoutCatalog catalog, TreeLayout tree) throws IOException {
         cursor = editor.openCursor(catalog.getRootPage(tree), tree.order());
@@ -16,7 +19,16 @@ final class TreeProbe {
     }
 
     boolean containsInteger(long value) throws IOException {
-        return isKeyedByRowid ? cursor.seekRowid(value) : cursor.seekInteger(value);
+        return (value < gapStart || value >= gapEnd) && seekInteger(value);
+    }
+
+    private boolean seekInteger(long value) throws IOException {
+        if (isKeyedByRowid ? cursor.seekRowid(value) : cursor.seekInteger(value)) {
+            return true;
+        }
+        gapStart = value;
+        gapEnd = cursor.findGapEnd(value);
+        return false;
     }
 
     boolean containsPrefix(RecordReader key, int fieldCount) throws IOException {

@@ -37,6 +37,28 @@ final class SqliteAmounts {
         return ValueCodec.trimFraction(text).getBytes(US_ASCII);
     }
 
+    /** Returns the number that {@link #encodeAmount} returns for a finite amount with short ASCII text, or else NaN. */
+    static double parseShortAmount(byte[] text, int offset, int length) {
+        if (length == 0 || length > MAX_DOUBLE_DIGITS) {
+            return Double.NaN;
+        }
+        boolean isNegative = text[offset] == '-';
+        long unscaled = 0;
+        // 0 until the decimal point. Both operands of the division are exact, so it is correctly rounded.
+        long divisor = 0;
+        for (int index = isNegative ? offset + 1 : offset; index < offset + length; index++) {
+            if (text[index] >= '0' && text[index] <= '9') {
+                unscaled = 10 * unscaled + (text[index] - '0');
+                divisor *= 10;
+            } else if (text[index] == '.' && divisor == 0) {
+                divisor = 1;
+            } else {
+                return Double.NaN;
+            }
+        }
+        return (double) (isNegative ? -unscaled : unscaled) / (double) Math.max(1, divisor);
+    }
+
     /** Returns the text of a stored value, or throws {@link MalformedDataException} for a BLOB that no amount is stored as. */
     static String decodeAmount(Object value) {
         return switch (value) {

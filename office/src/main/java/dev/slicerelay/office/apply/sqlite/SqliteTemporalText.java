@@ -56,23 +56,32 @@ final class SqliteTemporalText {
         return slot * DATE_LENGTH;
     }
 
+    /** Each division is a multiplication that is exact in its range. The C1 compiler, which offices use, would not do that. */
     private static void writeTimeOfDay(byte[] text, long micros) {
-        int seconds = (int) (micros / MICROS_PER_SECOND);
-        int minutes = seconds / 60;
-        int hours = minutes / 60;
+        int seconds = (int) (((micros >>> 6) * 2_251_799_814L) >>> 45);
+        int minutes = divideBy60(seconds);
+        int hours = divideBy60(minutes);
         writeTwoDigits(text, 11, hours);
         writeTwoDigits(text, 14, minutes - hours * 60);
         writeTwoDigits(text, 17, seconds - minutes * 60);
         int sixDigits = (int) (micros - (long) seconds * MICROS_PER_SECOND);
-        int fourDigits = sixDigits / 100;
-        int twoDigits = fourDigits / 100;
+        int fourDigits = divideBy100(sixDigits);
+        int twoDigits = divideBy100(fourDigits);
         writeTwoDigits(text, 20, twoDigits);
         writeTwoDigits(text, 22, fourDigits - twoDigits * 100);
         writeTwoDigits(text, 24, sixDigits - fourDigits * 100);
     }
 
+    private static int divideBy60(int value) {
+        return (int) ((value * 2_290_649_225L) >>> 37);
+    }
+
+    private static int divideBy100(int value) {
+        return (int) ((value * 1_374_389_535L) >>> 37);
+    }
+
     private static void writeTwoDigits(byte[] text, int offset, int value) {
-        // Equals value / 10 below 100. The C1 compiler, which offices use, would emit a division.
+        // Equals value / 10 below 100.
         int tens = (value * 103) >>> 10;
         text[offset] = (byte) ('0' + tens);
         text[offset + 1] = (byte) ('0' + value - tens * 10);

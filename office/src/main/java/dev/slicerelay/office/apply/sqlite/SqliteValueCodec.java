@@ -9,8 +9,6 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
-import dev.slicerelay.protocol.RowBlock;
-import dev.slicerelay.sqlitefile.RecordWriter;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +23,7 @@ import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
 
 /** The storage class and form of each {@link ValueKind} in SQLite. */
-public final class SqliteValueCodec extends ValueCodec {
+final class SqliteValueCodec extends ValueCodec {
     private static final String NAN = "NaN";
     private static final Pattern DECLARED_SCALE = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
     /** The powers of ten that a double holds exactly, so that a division by one is correctly rounded. */
@@ -55,7 +53,7 @@ public final class SqliteValueCodec extends ValueCodec {
     }
 
     /** Returns the column as which to bind values for {@code localType}. TEXT affinity would reformat a bound number. */
-    public static Column getBoundColumn(Column column, String localType) {
+    static Column getBoundColumn(Column column, String localType) {
         return column.kind() == ValueKind.AMOUNT && SqliteAffinity.fromType(localType) == SqliteAffinity.TEXT
                 ? column.withKind(ValueKind.NUMERIC, column.scale())
                 : column;
@@ -75,80 +73,9 @@ public final class SqliteValueCodec extends ValueCodec {
                 };
     }
 
-    /**
-     * Appends what a column of {@code affinity} stores for the result of {@link #encodeValue}, with no allocation for an
-     * ordinary value. The column's type must be {@link #isExactType exact}.
-     */
-    public void appendValue(RecordWriter output, Column column, SqliteAffinity affinity, RowBlock row, int index) {
-        ValueKind kind = column.kind();
-        if (row.isNull(index)) {
-            output.appendNull();
-        } else if (kind.isLong()
-                ? !tryAppendLong(output, column, affinity, row.getLong(index))
-                : !tryAppendBytes(output, kind, row, index)) {
-            appendObject(output, encodeValue(column, row, index), affinity);
-        }
-    }
-
-    private boolean tryAppendLong(RecordWriter output, Column column, SqliteAffinity affinity, long value) {
-        if (Surrogates.matchesForm(value)) {
-            return false;
-        }
-        switch (column.kind()) {
-            case INTEGER, BOOLEAN -> output.appendInteger(value);
-            case REAL, DOUBLE, DECIMAL -> {
-                double number = convertNumber(column, value);
-                if (Double.isNaN(number)) {
-                    return false;
-                }
-                appendNumber(output, number, affinity);
-            }
-            default -> {
-                byte[] text = temporalText.formatValue(column, value);
-                output.appendText(text, 0, text.length);
-            }
-        }
-        return true;
-    }
-
-    private static boolean tryAppendBytes(RecordWriter output, ValueKind kind, RowBlock row, int index) {
-        int offset = row.getOffset(index);
-        int length = row.getLength(index);
-        if (kind == ValueKind.AMOUNT || Surrogates.matchesForm(row.getArray(), offset, length)) {
-            return false;
-        }
-        if (kind == ValueKind.BYTES) {
-            output.appendBlob(row.getArray(), offset, length);
-        } else {
-            output.appendText(row.getArray(), offset, length);
-        }
-        return true;
-    }
-
-    /** Appends a JDBC value. {@code affinity} must not convert it between text and a number. */
-    public static void appendObject(RecordWriter output, @Nullable Object value, SqliteAffinity affinity) {
-        switch (value) {
-            case null -> output.appendNull();
-            case Double number -> appendNumber(output, number, affinity);
-            case Number number -> output.appendInteger(number.longValue());
-            case byte[] bytes -> output.appendBlob(bytes, 0, bytes.length);
-            default -> {
-                byte[] text = ((String) value).getBytes(StandardCharsets.UTF_8);
-                output.appendText(text, 0, text.length);
-            }
-        }
-    }
-
-    private static void appendNumber(RecordWriter output, double number, SqliteAffinity affinity) {
-        long integer = (long) number;
-        if (affinity == SqliteAffinity.NUMERIC
-                && (double) integer == number
-                && integer != Long.MIN_VALUE
-                && integer != Long.MAX_VALUE) {
-            output.appendInteger(integer);
-        } else {
-            output.appendReal(number);
-        }
+    /** Returns ASCII text in an array that the next call may overwrite. */
+    byte[] formatTemporal(Column column, long value) {
+        return temporalText.formatValue(column, value);
     }
 
     @Override
@@ -169,7 +96,7 @@ public final class SqliteValueCodec extends ValueCodec {
         };
     }
 
-    private static double convertNumber(Column column, long value) {
+    static double convertNumber(Column column, long value) {
         return switch (column.kind()) {
             case REAL -> widenFloat(Float.intBitsToFloat((int) value));
             case DOUBLE -> Double.longBitsToDouble(value);

@@ -43,7 +43,15 @@ final class RandomSlice {
             Map.entry("numeric(10,2)", List.of("NaN", "0.00", "-7.00")),
             Map.entry(
                     "decimal",
-                    List.of("NaN", "Infinity", "0.33333333333333333333", "2.500", "100000000000000000000", "4.0")),
+                    List.of(
+                            "NaN",
+                            "Infinity",
+                            "0.33333333333333333333",
+                            "2.500",
+                            "-0.000000000007",
+                            "-999999999999.9",
+                            "100000000000000000000",
+                            "4.0")),
             Map.entry("date", List.of("infinity", "0001-01-01 BC")),
             Map.entry("time without time zone", List.of("24:00:00", "12:00:00.5")),
             Map.entry("timestamp with time zone", List.of("-infinity", "2024-02-29 12:00:00.5+00")),
