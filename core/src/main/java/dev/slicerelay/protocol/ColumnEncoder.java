@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ColumnEncoder {
     private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final int COMPRESSION_LEVEL = 1;
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
+    private static final int SAMPLE_COUNT = 256;
+private static final int MAX_RETAINED_BYTES = 1 << 20;
     private static final Deque<ColumnEncoder> IDLE_ENCODERS = new ConcurrentLinkedDeque<>();
 
     private ByteWriter output = new ByteWriter();
@@ -114,12 +115,14 @@ final class ColumnEncoder {
 
     private boolean areDifferencesShorter() {
         long savedBits = 0;
-        for (int index = 1; index < valueCount; index++) {
+// An odd stride is unlikely to match a period of the values.
+int stride = (valueCount / SAMPLE_COUNT) | 1;
+for (int index = 1; index < valueCount; index += stride) {
             savedBits += Long.numberOfLeadingZeros(Math.abs(values[index] - values[index - 1]))
                     - Long.numberOfLeadingZeros(Math.abs(values[index]));
         }
         // Differences of unordered values have more entropy than the values, so a small saving is not enough.
-        return savedBits > 4L * valueCount;
+        return savedBits * stride > 4L * valueCount;
     }
 
     private void writeLongs(boolean isDeltaEncoded) {

@@ -110,39 +110,15 @@ final class GroupEvaluator {
                 values[index] = flow.edge().getValue(rows[index]);
             }
         });
-        int[] indexes = new int[rowCount];
-        SetMultisets.Effect[] effects = new SetMultisets.Effect[rowCount];
-        Arrays.fill(effects, SetMultisets.Effect.LOSS);
-        workers.processPartitions(partitionByValue(values, indexes), (worker, start, end) -> {
-            for (int first = start; first < end; first += Prefetcher.GROUP_SIZE) {
-                int[] range = Arrays.copyOfRange(indexes, first, Math.min(end, first + Prefetcher.GROUP_SIZE));
-                prefetchMultisets(flow, range, values, worker.prefetcher());
-                for (int index : range) {
-                    flow.updateMultiset(worker.multisets(), values[index], oldSets[index], newSets[index]);
-                    if (!losesSeveral[index]) {
-                        effects[index] =
-                                flow.computeEffect(worker.multisets(), values[index], oldSets[index], newSets[index]);
-                    }
-                }
-            }
-        });
-        for (int index = 0; index < rowCount; index++) {
-            if (values[index] != Slices.NOT_FOUND) {
-                flow.notifyParent(values[index], newSets[index], effects[index]);
-            }
-        }
-    }
+        long[] links = new long[rowCount];
+int[] bounds = partitionByValue(values, links);
+ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
+workers.processPartitions(bounds, update::updateMultisets);
+update.notifyParents();
+}
 
-    private static void prefetchMultisets(Flow.ToParent flow, int[] indexes, int[] values, Prefetcher prefetcher) {
-        int[] selected = new int[indexes.length];
-        for (int index = 0; index < indexes.length; index++) {
-            selected[index] = values[indexes[index]];
-        }
-        flow.prefetchMultisets(prefetcher.startAt(selected, 0, selected.length));
-    }
-
-    /** Sorts the indexes of the rows that have a value into {@code indexes}, and returns the bounds of the partitions. */
-    private int[] partitionByValue(int[] values, int[] indexes) {
+/** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */
+    private int[] partitionByValue(int[] values, long[] links) {
         int threadCount = WorkerPool.getThreadCount(rowCount);
         int partitionCount = threadCount == 1 ? 1 : PARTITIONS_PER_THREAD * threadCount;
         int[] bounds = new int[partitionCount + 1];
@@ -157,7 +133,7 @@ final class GroupEvaluator {
         int[] offsets = bounds.clone();
         for (int index = 0; index < rowCount; index++) {
             if (values[index] != Slices.NOT_FOUND) {
-                indexes[offsets[getPartition(values[index], partitionCount)]++] = index;
+                links[offsets[getPartition(values[index], partitionCount)]++] = ParentUpdate.createLink(values[index], index);
             }
         }
         return bounds;

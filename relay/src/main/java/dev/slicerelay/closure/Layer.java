@@ -79,7 +79,9 @@ final class Layer implements AutoCloseable {
         return internalOutputs.contains(flow);
     }
 
-    int getSet(int row) {
+    OfficeSets getSets() { return sets; }
+
+int getSet(int row) {
         return setsByRow.getInt(row);
     }
 

@@ -138,14 +138,14 @@ public final class Storage implements AutoCloseable {
         return new SpillArray(directory);
     }
 
-    /** Ends a batch. Readers of the indexes must be excluded, because it also frees ids and sets, and relocates images. */
+    /** Ends a batch. Readers of the indexes must be excluded, because it also frees ids and relocates images. */
     public void commitBatch(Position newPosition) {
         retiredIds.drainItems(
                 graphHorizon,
                 MIN_RECLAIMED_IDS + 2 * newlyRetiredIdCount,
                 item -> indexes.get((int) (item >>> 32)).reclaimId((int) item));
         newlyRetiredIdCount = 0;
-        sets.reclaimSets();
+        
         compactor.runStep(segment -> {
             segment.lastNeededHorizon = newPosition.horizon();
             compactedSegments.add(segment);
@@ -156,10 +156,11 @@ public final class Storage implements AutoCloseable {
         position = newPosition;
     }
 
-    /** Allows the reuse of ids, and of addresses, that are needed only before the respective horizon. */
+    /** Frees the replaced sets, and the ids and addresses that are needed only before the respective horizon. */
     public void releaseHorizons(long newGraphHorizon, long imageHorizon) {
         log.requireUndamaged();
         graphHorizon = Math.min(newGraphHorizon, position.horizon());
+sets.reclaimSets();
 
         // Unmapping and deleting a segment take milliseconds, so a backlog is spread over several calls.
         for (int budget = 1 + compactedSegments.size() / 8; budget > 0; budget--) {

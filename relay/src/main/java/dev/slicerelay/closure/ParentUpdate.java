@@ -1,0 +1,98 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.SetMultisets;
+import dev.slicerelay.store.SetMultisets.Effect;
+import dev.slicerelay.store.Worker;
+import java.util.Arrays;
+
+/**
+ * Applies the changed sets of a group of rows to the multisets of their parents along one flow. A <em>link</em> names a row of
+ * the group and the value that it references.
+ */
+final class ParentUpdate {
+    /** Each link has two sets to prefetch. */
+    private static final int LINKS_PER_PREFETCH = Prefetcher.GROUP_SIZE / 2;
+
+    private final Flow.ToParent flow;
+    private final SetChanges children;
+    private final boolean[] losesSeveral;
+    private final long[] links;
+
+    /** By link, whether it has the {@link Effect} of that name. */
+    private final boolean[] gains;
+
+    private final boolean[] losses;
+
+    /** {@code losesSeveral} states for each child whether its effect is known to be a loss. */
+    ParentUpdate(Flow.ToParent flow, SetChanges children, boolean[] losesSeveral, long[] links) {
+        this.flow = flow;
+        this.children = children;
+        this.losesSeveral = losesSeveral;
+        this.links = links;
+        gains = new boolean[links.length];
+        losses = new boolean[links.length];
+    }
+
+    static long createLink(int value, int childIndex) {
+        return ((long) value << 32) | childIndex;
+    }
+
+    /** Applies the links in [start, end). Concurrent calls must have distinct values. */
+    void updateMultisets(Worker worker, int start, int end) {
+        for (int first = start; first < end; first += LINKS_PER_PREFETCH) {
+            int limit = Math.min(end, first + LINKS_PER_PREFETCH);
+            prefetchMultisets(worker, first, limit);
+            prefetchSets(worker, first, limit);
+            applyLinks(worker.multisets(), first, limit);
+        }
+    }
+
+    private void prefetchMultisets(Worker worker, int start, int end) {
+        int[] values = new int[end - start];
+        for (int link = start; link < end; link++) {
+            values[link - start] = getValue(link);
+        }
+        flow.prefetchMultisets(worker.prefetcher().startAt(values, 0, values.length));
+    }
+
+    /** A multiset in list form needs only the ids of the sets, unless the effect depends on their members. */
+    private void prefetchSets(Worker worker, int start, int end) {
+        int[] sets = new int[2 * (end - start)];
+        int count = 0;
+        for (int link = start; link < end; link++) {
+            int child = (int) links[link];
+            boolean isRepeated = count > 0 && sets[count - 1] == children.newSets()[child];
+            if (!isRepeated && (!losesSeveral[child] || worker.multisets().hasCounters(flow.handles().getInt(getValue(link))))) {
+                sets[count++] = children.oldSets()[child];
+                sets[count++] = children.newSets()[child];
+            }
+        }
+        flow.source().getSets().prefetchSets(worker.prefetcher().startAt(sets, 0, count));
+    }
+
+    private void applyLinks(SetMultisets multisets, int start, int end) {
+        for (int link = start; link < end; link++) {
+            int child = (int) links[link];
+            int oldSet = children.oldSets()[child];
+            int newSet = children.newSets()[child];
+            flow.updateMultiset(multisets, getValue(link), oldSet, newSet);
+            Effect effect = losesSeveral[child] ? Effect.LOSS : flow.computeEffect(multisets, getValue(link), oldSet, newSet);
+            gains[link] = effect == Effect.GAIN;
+            losses[link] = effect == Effect.LOSS;
+        }
+    }
+
+    /** Schedules the evaluation of the affected parents. Only the writer thread calls it. */
+    void notifyParents() {
+        for (int link = 0; link < links.length; link++) {
+            if (gains[link] || losses[link]) {
+                flow.notifyParent(getValue(link), children.newSets()[(int) links[link]], gains[link] ? Effect.GAIN : Effect.LOSS);
+            }
+        }
+    }
+
+    private int getValue(int link) {
+        return (int) (links[link] >>> 32);
+    }
+}
