@@ -20,7 +20,7 @@ final class ColumnEncoder {
     private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final int COMPRESSION_LEVEL = 1;
     private static final int SAMPLE_COUNT = 256;
-private static final int MAX_RETAINED_BYTES = 1 << 20;
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
     private static final Deque<ColumnEncoder> IDLE_ENCODERS = new ConcurrentLinkedDeque<>();
 
     private ByteWriter output = new ByteWriter();
@@ -115,9 +115,9 @@ private static final int MAX_RETAINED_BYTES = 1 << 20;
 
     private boolean areDifferencesShorter() {
         long savedBits = 0;
-// An odd stride is unlikely to match a period of the values.
-int stride = (valueCount / SAMPLE_COUNT) | 1;
-for (int index = 1; index < valueCount; index += stride) {
+        // An odd stride is unlikely to match a period of the values.
+        int stride = (valueCount / SAMPLE_COUNT) | 1;
+        for (int index = 1; index < valueCount; index += stride) {
             savedBits += Long.numberOfLeadingZeros(Math.abs(values[index] - values[index - 1]))
                     - Long.numberOfLeadingZeros(Math.abs(values[index]));
         }

@@ -1,10 +1,8 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,13 +109,13 @@ final class GroupEvaluator {
             }
         });
         long[] links = new long[rowCount];
-int[] bounds = partitionByValue(values, links);
-ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
-workers.processPartitions(bounds, update::updateMultisets);
-update.notifyParents();
-}
+        int[] bounds = partitionByValue(values, links);
+        ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
+        workers.processPartitions(bounds, update::updateMultisets);
+        update.notifyParents();
+    }
 
-/** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */
+    /** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */
     private int[] partitionByValue(int[] values, long[] links) {
         int threadCount = WorkerPool.getThreadCount(rowCount);
         int partitionCount = threadCount == 1 ? 1 : PARTITIONS_PER_THREAD * threadCount;
@@ -133,7 +131,8 @@ update.notifyParents();
         int[] offsets = bounds.clone();
         for (int index = 0; index < rowCount; index++) {
             if (values[index] != Slices.NOT_FOUND) {
-                links[offsets[getPartition(values[index], partitionCount)]++] = ParentUpdate.createLink(values[index], index);
+                links[offsets[getPartition(values[index], partitionCount)]++] =
+                        ParentUpdate.createLink(values[index], index);
             }
         }
         return bounds;

@@ -79,9 +79,11 @@ final class Layer implements AutoCloseable {
         return internalOutputs.contains(flow);
     }
 
-    OfficeSets getSets() { return sets; }
+    OfficeSets getSets() {
+        return sets;
+    }
 
-int getSet(int row) {
+    int getSet(int row) {
         return setsByRow.getInt(row);
     }
 

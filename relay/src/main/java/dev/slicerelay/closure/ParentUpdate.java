@@ -4,7 +4,6 @@ import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.SetMultisets.Effect;
 import dev.slicerelay.store.Worker;
-import java.util.Arrays;
 
 /**
  * Applies the changed sets of a group of rows to the multisets of their parents along one flow. A <em>link</em> names a row of
@@ -63,7 +62,9 @@ final class ParentUpdate {
         for (int link = start; link < end; link++) {
             int child = (int) links[link];
             boolean isRepeated = count > 0 && sets[count - 1] == children.newSets()[child];
-            if (!isRepeated && (!losesSeveral[child] || worker.multisets().hasCounters(flow.handles().getInt(getValue(link))))) {
+            if (!isRepeated
+                    && (!losesSeveral[child]
+                            || worker.multisets().hasCounters(flow.handles().getInt(getValue(link))))) {
                 sets[count++] = children.oldSets()[child];
                 sets[count++] = children.newSets()[child];
             }
@@ -77,7 +78,8 @@ final class ParentUpdate {
             int oldSet = children.oldSets()[child];
             int newSet = children.newSets()[child];
             flow.updateMultiset(multisets, getValue(link), oldSet, newSet);
-            Effect effect = losesSeveral[child] ? Effect.LOSS : flow.computeEffect(multisets, getValue(link), oldSet, newSet);
+            Effect effect =
+                    losesSeveral[child] ? Effect.LOSS : flow.computeEffect(multisets, getValue(link), oldSet, newSet);
             gains[link] = effect == Effect.GAIN;
             losses[link] = effect == Effect.LOSS;
         }
@@ -87,7 +89,8 @@ final class ParentUpdate {
     void notifyParents() {
         for (int link = 0; link < links.length; link++) {
             if (gains[link] || losses[link]) {
-                flow.notifyParent(getValue(link), children.newSets()[(int) links[link]], gains[link] ? Effect.GAIN : Effect.LOSS);
+                flow.notifyParent(
+                        getValue(link), children.newSets()[(int) links[link]], gains[link] ? Effect.GAIN : Effect.LOSS);
             }
         }
     }

@@ -4,13 +4,15 @@ import dev.slicerelay.protocol.RowColumns;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The values of {@value #ROW_COUNT} consecutive ranks of {@link SharedRows}. Immutable. */
+/** The values of some ranks of {@link SharedRows}. Immutable. */
 final class ColumnBlock {
+    /** The number of consecutive ranks in a block that offices share. */
     static final int ROW_COUNT = 512;
 
     private final RowColumns columns;
@@ -19,13 +21,13 @@ final class ColumnBlock {
     /** Set only for the rows that the batch has updated. */
     private final BitSet[] changedColumns;
 
-    ColumnBlock(SharedRows rows, int block) {
+    ColumnBlock(SharedRows rows, int[] ranks) {
         SortedEntries entries = rows.getEntries();
-        int firstRank = block * ROW_COUNT;
-        int rowCount = Math.min(ROW_COUNT, entries.getRankCount() - firstRank);
+        int rowCount = ranks.length;
         List<byte[]> images = new ArrayList<>(rowCount);
         for (int start = 0; start < rowCount; start += Prefetcher.GROUP_SIZE) {
-            readImages(rows, firstRank + start, Math.min(Prefetcher.GROUP_SIZE, rowCount - start), images);
+            readImages(
+                    rows, Arrays.copyOfRange(ranks, start, Math.min(rowCount, start + Prefetcher.GROUP_SIZE)), images);
         }
         columns = new RowColumns(rows.getTable().columns(), images);
         imageLengths = new int[rowCount];
@@ -34,7 +36,7 @@ final class ColumnBlock {
         Map<BitSet, BitSet> distinctChanges = new HashMap<>();
         for (int row = 0; row < rowCount; row++) {
             imageLengths[row] = images.get(row).length;
-            long oldAddress = entries.getOldAddress(firstRank + row);
+            long oldAddress = entries.getOldAddress(ranks[row]);
             if (oldAddress != RowImages.ABSENT) {
                 BitSet changed = new BitSet();
                 comparer.addChangedColumns(rows.getImages().readImage(oldAddress), images.get(row), changed);
@@ -43,11 +45,11 @@ final class ColumnBlock {
         }
     }
 
-    private static void readImages(SharedRows rows, int firstRank, int rowCount, List<byte[]> images) {
+    private static void readImages(SharedRows rows, int[] ranks, List<byte[]> images) {
         SortedEntries entries = rows.getEntries();
-        long[] addresses = new long[rowCount];
-        for (int row = 0; row < rowCount; row++) {
-            addresses[row] = entries.getAddress(firstRank + row);
+        long[] addresses = new long[ranks.length];
+        for (int row = 0; row < ranks.length; row++) {
+            addresses[row] = entries.getAddress(ranks[row]);
         }
         rows.getImages().prefetchImages(addresses.clone());
         for (long address : addresses) {

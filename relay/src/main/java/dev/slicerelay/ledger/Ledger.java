@@ -184,8 +184,9 @@ public final class Ledger {
 
     public void releaseHorizons(Releaser releaser) {
         long nowNanos = options.nanoClock().getAsLong();
-        long otherBytes =
-                requireNonNull(sharedScan.get()).map(SharedScan::getByteCount).orElse(0L);
+        sharedRows.evictUnusedRows();
+        long otherBytes = sharedRows.getByteCount()
+                + requireNonNull(sharedScan.get()).map(SharedScan::getByteCount).orElse(0L);
         BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.memoryBytes() - otherBytes);
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
@@ -193,7 +194,7 @@ public final class Ledger {
                 > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
             rebuildDifference = RebuildDifference.NONE;
         }
-        sharedRows.evictUnusedRows();
+
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 

@@ -36,6 +36,7 @@ final class SharedRowStore {
     private final Schema schema;
     private final RowImages images;
     private final LedgerOptions options;
+    private final long maxByteCount;
     private final SelectionEncoder encoder;
 
     /** This object's monitor guards it, its values and {@link #byteCount}. */
@@ -57,7 +58,8 @@ final class SharedRowStore {
         this.schema = schema;
         this.images = images;
         this.options = options;
-        encoder = new SelectionEncoder(options.comparisonHeapBytes(), options.nanoClock());
+        maxByteCount = options.memoryBytes() / 3;
+        encoder = new SelectionEncoder(maxByteCount, options.nanoClock());
     }
 
     /** Returns the office's selections from {@code batch} in entry order. The caller sorts their rows, and closes them. */
@@ -98,7 +100,7 @@ final class SharedRowStore {
     private synchronized @Nullable SharedRows acquireRows(SharedRows.Range range) {
         Usage usage = usages.get(range);
         if (usage == null) {
-            if (byteCount + computeByteCount(range) > options.comparisonHeapBytes()) {
+            if (byteCount + computeByteCount(range) > maxByteCount) {
                 return null;
             }
             usage = new Usage(new SharedRows(range, schema.getTable(range.table()), images, encoder));
@@ -129,9 +131,8 @@ final class SharedRowStore {
         encoder.evictExpiredEntries();
     }
 
-    /** Returns the size of the sorted entries. */
     synchronized long getByteCount() {
-        return byteCount;
+        return byteCount + encoder.getByteCount();
     }
 
     private static long computeByteCount(SharedRows.Range range) {

@@ -136,9 +136,11 @@ public final class SetMultisets {
     }
 
     /** Returns whether {@link #replaceSet} reads the members of its sets for this multiset. */
-public boolean hasCounters(int handle) { return handle > 0 && heap.getInt(handle, 0) < 0; }
+    public boolean hasCounters(int handle) {
+        return handle > 0 && heap.getInt(handle, 0) < 0;
+    }
 
-/** Ends a chain of handles at the contents of those multisets. */
+    /** Ends a chain of handles at the contents of those multisets. */
     public void prefetchMultisets(Prefetcher handles) {
         heap.prefetchBlocks(handles, 0, 3);
     }

@@ -145,7 +145,7 @@ public final class Storage implements AutoCloseable {
                 MIN_RECLAIMED_IDS + 2 * newlyRetiredIdCount,
                 item -> indexes.get((int) (item >>> 32)).reclaimId((int) item));
         newlyRetiredIdCount = 0;
-        
+
         compactor.runStep(segment -> {
             segment.lastNeededHorizon = newPosition.horizon();
             compactedSegments.add(segment);
@@ -160,7 +160,7 @@ public final class Storage implements AutoCloseable {
     public void releaseHorizons(long newGraphHorizon, long imageHorizon) {
         log.requireUndamaged();
         graphHorizon = Math.min(newGraphHorizon, position.horizon());
-sets.reclaimSets();
+        sets.reclaimSets();
 
         // Unmapping and deleting a segment take milliseconds, so a backlog is spread over several calls.
         for (int budget = 1 + compactedSegments.size() / 8; budget > 0; budget--) {

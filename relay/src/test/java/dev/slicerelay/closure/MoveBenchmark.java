@@ -144,8 +144,8 @@ public final class MoveBenchmark {
     private long commitBatch() {
         ChangeSet changes = MirrorPropertyTest.commitNext(mirror);
         ledger.appendBatch(mirror.getPosition(), changes, () -> {});
-mirror.releaseHorizons(1, 1);
-return changes.size();
+        mirror.releaseHorizons(1, 1);
+        return changes.size();
     }
 
     private static void measurePhase(String name, LongSupplier phase) {

@@ -69,6 +69,7 @@ class MovePlanPropertyTest {
         private final List<Office> offices =
                 CHECKED_OFFICES.stream().map(Office::new).toList();
         private final Map<Integer, Boolean> lastMove = new HashMap<>();
+        private final Map<Office, SliceView> pins = new HashMap<>();
         private int movedList;
         private long nanos;
         private int sharedRowCount;
@@ -85,7 +86,8 @@ class MovePlanPropertyTest {
                     1 << random.nextInt(2, 11),
                     100,
                     1 << 28,
-                    1 << 30,
+                    // The small budget has no room for some ranges and blocks.
+                    random.nextBoolean() ? 1 << 30 : 300L * keyCount,
                     Runnable::run,
                     random.split(),
                     () -> nanos);
@@ -98,7 +100,7 @@ class MovePlanPropertyTest {
             IntStream.range(0, LIST_COUNT).forEach(id -> model.upsertRow(PriceListModel.LIST, id, 0, 0));
             IntStream.range(0, 4 * keyCount).forEach(_ -> writeRandomRow());
             commitBatch();
-            offices.forEach(office -> office.horizon = ledger.getHead().horizon());
+            offices.forEach(office -> pinPosition(office, ledger.getHead().horizon()));
             for (int batch = 0; batch < batchCount; batch++) {
                 writeBatch();
                 commitBatch();
@@ -109,8 +111,17 @@ class MovePlanPropertyTest {
                 }
             }
             assertThat(sharedRowCount).isPositive();
+            pins.values().forEach(SliceView::close);
             IntStream.range(0, 3).forEach(_ -> commitBatch());
             assertThat(ledger.getSharedRows().getByteCount()).isZero();
+        }
+
+        private void pinPosition(Office office, long horizon) {
+            office.horizon = horizon;
+            SliceView previous = pins.put(office, requireNonNull(ledger.findView(horizon, 0)));
+            if (previous != null) {
+                previous.close();
+            }
         }
 
         private void writeBatch() {
@@ -158,7 +169,7 @@ class MovePlanPropertyTest {
                     sentKeys.addAll(deliverGroup(plan.readGroup(index), office));
                 }
                 assertThat(plan.getRowCount()).isEqualTo(sentKeys.size());
-                office.horizon = plan.getTarget().horizon();
+                pinPosition(office, plan.getTarget().horizon());
             }
             Map<TableKey, byte[]> expected = requireNonNull(office.slicesByHorizon.get(office.horizon));
             assertThat(office.rows).hasSameSizeAs(expected);
