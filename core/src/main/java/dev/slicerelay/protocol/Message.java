@@ -27,6 +27,7 @@ public sealed interface Message {
      * @param processId differs between two runs of an office, or is 0
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
      *     {@link #UNKNOWN_ACCEPTANCE}
+     * @param relayId the {@link Welcome#relayId} of the only relay that may accept the session, or {@link #ANY_RELAY}
      */
     record Hello(
             String officeId,
@@ -37,8 +38,11 @@ public sealed interface Message {
             int spooledChunkCount,
             long processId,
             Availability availability,
-            long acceptedMicros)
+            long acceptedMicros,
+            long relayId)
             implements Message {
+        public static final long ANY_RELAY = 0;
+
         /** Later than every acceptance, so that it causes no history to supersede the office's position. */
         public static final long UNKNOWN_ACCEPTANCE = Long.MAX_VALUE;
 
@@ -67,7 +71,8 @@ public sealed interface Message {
                     spooledChunkCount,
                     0,
                     Availability.AVAILABLE,
-                    UNKNOWN_ACCEPTANCE);
+                    UNKNOWN_ACCEPTANCE,
+                    ANY_RELAY);
         }
 
         /** Creates the message of an office whose position and counts are unknown. */
@@ -81,13 +86,14 @@ public sealed interface Message {
                     0,
                     0,
                     availability,
-                    UNKNOWN_ACCEPTANCE);
+                    UNKNOWN_ACCEPTANCE,
+                    ANY_RELAY);
         }
     }
 
     /**
      * Asks whether a relay has been ready for the last {@code minReadyMillis}, in a history whose {@link
-     * Welcome#acceptedMicros} is at least {@code minAcceptedMicros}. It answers {@link Heartbeat} and closes.
+     * Welcome#acceptedMicros} is at least {@code minAcceptedMicros}. It answers {@link Heartbeat}. Another probe may follow.
      */
     record Probe(int minReadyMillis, long minAcceptedMicros) implements Message {
         /** Creates a probe for a relay of any history. */
@@ -108,11 +114,12 @@ public sealed interface Message {
      *
      * @param schema null if the office's stored schema is current
      * @param acceptedMicros when an operator last accepted the relay's history, or 0
+     * @param relayId identifies the relay's process
      */
-    record Welcome(@Nullable Schema schema, long acceptedMicros) implements Message {
-        /** Creates the message of a relay whose history no operator has had to accept. */
+    record Welcome(@Nullable Schema schema, long acceptedMicros, long relayId) implements Message {
+        /** Creates the message of a relay without an id, whose history no operator has had to accept. */
         public Welcome(@Nullable Schema schema) {
-            this(schema, 0);
+            this(schema, 0, Hello.ANY_RELAY);
         }
     }
 
@@ -127,7 +134,9 @@ public sealed interface Message {
             FOREIGN_HISTORY,
             PROTOCOL_ERROR,
             /** The rules or the schema changed. That interrupts every relay, so the office reconnects to the same one. */
-            DEFINITION_CHANGED
+            DEFINITION_CHANGED,
+            /** The relay does not have the {@link Hello#relayId}. */
+            OTHER_RELAY
         }
     }
 

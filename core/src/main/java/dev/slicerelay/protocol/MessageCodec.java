@@ -59,13 +59,18 @@ public final class MessageCodec {
                         m.spooledChunkCount(),
                         m.processId(),
                         m.availability(),
-                        m.acceptedMicros());
+                        m.acceptedMicros(),
+                        m.relayId());
             case Probe m -> writeFields(output, 2, Message.VERSION, m.minReadyMillis(), m.minAcceptedMicros());
             case AdminRequest m -> writeFields(output, 3, Message.VERSION, m.secret(), m.json());
             case AdminResponse m -> writeFields(output, 4, m.json(), m.last());
             case Welcome m ->
                 writeFields(
-                        output, 5, Optional.ofNullable(m.schema()).map(SchemaCodec::encodeSchema), m.acceptedMicros());
+                        output,
+                        5,
+                        Optional.ofNullable(m.schema()).map(SchemaCodec::encodeSchema),
+                        m.acceptedMicros(),
+                        m.relayId());
             case Rejection m -> writeFields(output, 6, m.reason(), m.detail());
             case Heartbeat m -> writeFields(output, 7, m.ready());
             case Begin m -> writeFields(output, 8, m.from(), m.transferId(), m.firstChunkIndex(), m.expectedRowCount());
@@ -140,13 +145,16 @@ public final class MessageCodec {
                         readCount(input),
                         input.readVarint(),
                         input.readEnum(Hello.Availability.values()),
+                        input.readVarint(),
                         input.readVarint());
             case 2 -> new Probe(readCount(input), input.readVarint());
             case 3 -> new AdminRequest(input.readBytes(), input.readString());
             case 4 -> new AdminResponse(input.readString(), input.readBoolean());
             case 5 ->
                 new Welcome(
-                        input.readBoolean() ? SchemaCodec.decodeSchema(input.readBytes()) : null, input.readVarint());
+                        input.readBoolean() ? SchemaCodec.decodeSchema(input.readBytes()) : null,
+                        input.readVarint(),
+                        input.readVarint());
             case 6 -> new Rejection(input.readEnum(Rejection.Reason.values()), input.readString());
             case 7 -> new Heartbeat(input.readBoolean());
             case 8 -> new Begin(readPosition(input), input.readVarint(), readCount(input), input.readVarint());

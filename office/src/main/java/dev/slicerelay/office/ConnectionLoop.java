@@ -51,6 +51,7 @@ final class ConnectionLoop {
     /** The order of the next connection attempts. */
     private final Deque<Endpoint> candidates;
 
+    private final RelayAffinity affinity = new RelayAffinity();
     private @Nullable Endpoint stickyRelay;
     private int failureCount;
     private int failbackCount;
@@ -71,23 +72,25 @@ final class ConnectionLoop {
     /** Runs until the stop signal. Throws {@link RejectedException} if the token is not valid. */
     void run() throws InterruptedException {
         while (isRunning()) {
+            long dialMillis = getMonotonicMillis();
             Optional<RelayConnection> connection =
                     tokenFile.getDialer().connect(List.copyOf(candidates), stickyRelay, failureCount);
-            if (connection.isEmpty() || !serveConnection(connection.orElseThrow())) {
+            if (connection.isEmpty() || !serveConnection(connection.orElseThrow(), dialMillis)) {
                 waitForRetry(Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount++));
             }
         }
     }
 
-    /** Returns true if the office left for a relay that is known to be ready, and false after a failure. */
-    private boolean serveConnection(RelayConnection connection) {
+    /** Returns true if the office left for another relay, and false after a failure. */
+    private boolean serveConnection(RelayConnection connection, long dialMillis) {
         Endpoint relay = connection.relay();
         long startMillis = getMonotonicMillis();
         preferRelay(relay);
-        try (SocketLink link = new SocketLink(connection.socket())) {
+        try (SocketLink link = new SocketLink(connection.socket());
+                ProbeConnections probeConnections = new ProbeConnections()) {
             sendHello(connection, link);
             link.startWriter();
-            receiveMessages(connection);
+            receiveMessages(connection, probeConnections);
             return true;
         } catch (IOException e) {
             logFailure("Lost the connection to relay " + relay + ": " + e.getMessage());
@@ -97,6 +100,10 @@ final class ConnectionLoop {
                 avoidRelay(relay);
             }
         } catch (RejectedException e) {
+            if (e.getReason() == Message.Rejection.Reason.OTHER_RELAY) {
+                affinity.recordMiss(getMonotonicMillis() - dialMillis);
+                return true;
+            }
             handleRejection(relay, e);
             if (isStable(startMillis)) {
                 failureCount = 0;
@@ -116,7 +123,8 @@ final class ConnectionLoop {
     private void sendHello(RelayConnection connection, SocketLink link) {
         Token token = tokenFile.getToken();
         try {
-            session.onConnected(link, token.officeId(), token.getSecretBytes());
+            session.onConnected(
+                    link, token.officeId(), token.getSecretBytes(), affinity.getRequiredRelayId(connection.relay()));
         } catch (OfficeDatabaseException e) {
             FailureReporter.reportFailure(connection, token, e);
             throw e;
@@ -142,16 +150,18 @@ final class ConnectionLoop {
         }
     }
 
-    private void receiveMessages(RelayConnection connection) throws IOException {
+    private void receiveMessages(RelayConnection connection, ProbeConnections probeConnections) throws IOException {
         Endpoint relay = connection.relay();
         long startMillis = getMonotonicMillis();
         int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
         HistorySearch historySearch = new HistorySearch(
+                relays, relay, (probed, probe) -> tokenFile.getDialer().pollRelays(probed, probe, probeConnections));
+        FailoverPolicy policy = new FailoverPolicy(
                 relays,
                 relay,
-                (probed, sticky, probe, attemptCount) ->
-                        tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount));
-        FailoverPolicy policy = new FailoverPolicy(relays, relay, failbackMillis, historySearch.createFailoverProber());
+                failbackMillis,
+                historySearch.createFailoverProber((probed, sticky, probe, attemptCount) ->
+                        tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount)));
         policy.setAwaitingSwitch(relay.equals(switchingRelay));
         switchingRelay = null;
         while (isRunning()) {
@@ -183,11 +193,13 @@ final class ConnectionLoop {
 
     private void receiveMessage(RelayConnection connection, FailoverPolicy policy, HistorySearch historySearch)
             throws IOException {
+        long startMillis = getMonotonicMillis();
         Message message = connection.socket().pollMessage(session.runTimers());
         if (message == null) {
             return;
         }
         session.onMessage(message);
+        affinity.recordProgress(session.hasResumableWork(), getMonotonicMillis() - startMillis);
         if (message instanceof Message.Commit) {
             failureCount = 0;
             loggedFailure = "";
@@ -196,6 +208,7 @@ final class ConnectionLoop {
         } else if (message instanceof Message.Heartbeat(boolean ready)) {
             policy.onHeartbeat(ready, getMonotonicMillis());
         } else if (message instanceof Message.Welcome welcome) {
+            affinity.recordWelcome(connection.relay(), welcome.relayId());
             historySearch.onWelcome(welcome, getMonotonicMillis());
             policy.setAwaitingSwitch(false);
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());

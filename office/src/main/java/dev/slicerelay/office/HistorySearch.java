@@ -6,6 +6,7 @@ import dev.slicerelay.protocol.Message;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +14,22 @@ import org.jspecify.annotations.Nullable;
  * relay of a former primary that is still writable is ready, and cannot know that another server has replaced its source.
  */
 final class HistorySearch {
-    /** With the jitter, an office finds the relay well within the 60 seconds in which it must converge. */
+    /** With the jitter, an office finds the relay well within the 60 seconds in which it must converge. A relay closes an idle connection after 30 seconds. */
     private static final long MAX_INTERVAL_MILLIS = 20_000;
 
-    /** Selects the prober's longest timeout, which suits any link. */
-    private static final int FAILED_ATTEMPT_COUNT = 2;
-
     private final List<Endpoint> otherRelays;
-    private final FailoverPolicy.Prober prober;
+    private final BiFunction<List<Endpoint>, Message.Probe, Future<Optional<Endpoint>>> poller;
     private long acceptedMicros;
     private long nextProbeMillis = Long.MAX_VALUE;
     private @Nullable Future<Optional<Endpoint>> probe;
 
-    HistorySearch(List<Endpoint> relays, Endpoint current, FailoverPolicy.Prober prober) {
+    /** {@code poller} finds the first relay that answers a probe with "ready", without blocking. */
+    HistorySearch(
+            List<Endpoint> relays,
+            Endpoint current,
+            BiFunction<List<Endpoint>, Message.Probe, Future<Optional<Endpoint>>> poller) {
         otherRelays = relays.stream().filter(relay -> !relay.equals(current)).toList();
-        this.prober = prober;
+        this.poller = poller;
     }
 
     /** Starts the search. */
@@ -37,7 +39,7 @@ final class HistorySearch {
     }
 
     /** Returns a prober that finds no relay of a history that the connected relay's has replaced. */
-    FailoverPolicy.Prober createFailoverProber() {
+    FailoverPolicy.Prober createFailoverProber(FailoverPolicy.Prober prober) {
         return (candidates, sticky, request, failedAttemptCount) -> prober.findReadyRelay(
                 candidates, sticky, new Message.Probe(request.minReadyMillis(), acceptedMicros), failedAttemptCount);
     }
@@ -45,8 +47,7 @@ final class HistorySearch {
     /** Returns a ready relay of a later history, once a probe has found one. Never blocks. */
     Optional<Endpoint> pollSuccessor(long nowMillis) {
         if (probe == null && nowMillis >= nextProbeMillis && !otherRelays.isEmpty()) {
-            probe = prober.findReadyRelay(
-                    otherRelays, null, new Message.Probe(0, acceptedMicros + 1), FAILED_ATTEMPT_COUNT);
+            probe = poller.apply(otherRelays, new Message.Probe(0, acceptedMicros + 1));
         }
         if (probe == null || !probe.isDone()) {
             return Optional.empty();

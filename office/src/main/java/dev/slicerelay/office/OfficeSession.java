@@ -99,8 +99,8 @@ public final class OfficeSession implements AutoCloseable {
         retries = new RetryScheduler(this::retryExceptions, getNowMillis());
     }
 
-    /** Sends Hello on a new connection. */
-    public void onConnected(RelayLink link, String officeId, byte[] secret) {
+    /** Sends Hello on a new connection. See {@link Message.Hello#relayId}. */
+    public void onConnected(RelayLink link, String officeId, byte[] secret, long relayId) {
         connection = new AwaitingWelcome(link);
         refreshReport();
         // Warnings could exceed the size limit of a first frame. They follow the relay's Welcome.
@@ -115,7 +115,8 @@ public final class OfficeSession implements AutoCloseable {
                 receiver.getSpooledChunkCount(),
                 processId,
                 Message.Hello.Availability.AVAILABLE,
-                positionAcceptedMicros));
+                positionAcceptedMicros,
+                relayId));
     }
 
     /** Handles a message from the relay. Throws {@link RejectedException} for a rejection. */

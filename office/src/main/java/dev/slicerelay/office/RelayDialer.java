@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,11 +61,33 @@ final class RelayDialer implements FailoverPolicy.Prober {
                             timeoutMillis)
                     : timeoutMillis;
             return openConnection(relay, attemptMillis)
-                    .filter(connection -> probeRelay(connection, probe, attemptMillis));
+                    .filter(connection -> probeRelay(
+                                    connection,
+                                    probe,
+                                    attemptMillis,
+                                    used -> used.socket().close())
+                            .orElse(false));
         };
+        return startProbes(() -> findRelay(candidates, sticky, attempt).map(RelayConnection::relay));
+    }
+
+    /** Finds the first ready relay of {@code candidates}, with the longest timeout, and reuses {@code connections}. */
+    Future<Optional<Endpoint>> pollRelays(
+            List<Endpoint> candidates, Message.Probe probe, ProbeConnections connections) {
+        Function<RelayConnection, Optional<Boolean>> request =
+                connection -> probeRelay(connection, probe, MAX_TIMEOUT_MILLIS, connections::returnConnection);
+        return startProbes(() -> candidates.stream()
+                .filter(relay -> connections
+                        .takeConnection(relay)
+                        .flatMap(request)
+                        .or(() -> openConnection(relay, MAX_TIMEOUT_MILLIS).flatMap(request))
+                        .orElse(false))
+                .findFirst());
+    }
+
+    private static Future<Optional<Endpoint>> startProbes(Supplier<Optional<Endpoint>> probes) {
         return CompletableFuture.supplyAsync(
-                () -> findRelay(candidates, sticky, attempt).map(RelayConnection::relay),
-                Thread.ofPlatform().name("slicerelay-office-probe").daemon()::start);
+                probes, Thread.ofPlatform().name("slicerelay-office-probe").daemon()::start);
     }
 
     /**
@@ -100,14 +124,20 @@ final class RelayDialer implements FailoverPolicy.Prober {
         }
     }
 
-    private static boolean probeRelay(RelayConnection connection, Message.Probe probe, int timeoutMillis) {
-        try (FrameSocket socket = connection.socket()) {
-            socket.writeMessage(probe);
-            return socket.readMessage(timeoutMillis) instanceof Message.Heartbeat(boolean ready) && ready;
+    /** Returns the answer, and passes the connection to {@code releaser}. Without an answer, closes the connection. */
+    private static Optional<Boolean> probeRelay(
+            RelayConnection connection, Message.Probe probe, int timeoutMillis, Consumer<RelayConnection> releaser) {
+        try {
+            connection.socket().writeMessage(probe);
+            if (connection.socket().readMessage(timeoutMillis) instanceof Message.Heartbeat(boolean ready)) {
+                releaser.accept(connection);
+                return Optional.of(ready);
+            }
         } catch (IOException e) {
             LOG.debug("Relay {} did not answer a probe", connection.relay(), e);
-            return false;
         }
+        connection.socket().close();
+        return Optional.empty();
     }
 
     private static int computeTimeout(int failedAttemptCount) {

@@ -309,7 +309,7 @@ class OfficeSessionTest {
     private Message.Hello reconnectSession() {
         session.onDisconnected();
         recorder.sent.clear();
-        session.onConnected(recorder, "1", new byte[Token.SECRET_BYTES]);
+        session.onConnected(recorder, "1", new byte[Token.SECRET_BYTES], Message.Hello.ANY_RELAY);
         receiveMessages(new Message.Heartbeat(true), new Message.Welcome(SCHEMA));
         return (Message.Hello) recorder.sent.getFirst();
     }

@@ -21,6 +21,7 @@ public final class DeliveryHub implements SessionAcceptor {
     private final SessionObserver observer;
     private final AuditBudget auditBudget;
     private final Readiness readiness;
+    private final long relayId;
     private final DeliveryLoopFactory loopFactory;
     private final HorizonWaiters horizonWaiters = new HorizonWaiters();
     /** The latest session of each office. A closed one stays while it holds resumable work. */
@@ -35,6 +36,7 @@ public final class DeliveryHub implements SessionAcceptor {
         this.runtime = runtime;
         this.options = options;
         this.observer = observer;
+        relayId = runtime.createId();
         auditBudget = new AuditBudget(runtime.nanoClock());
         readiness = new Readiness(runtime.nanoClock());
         loopFactory = new DeliveryLoopFactory(runtime, options, observer, horizonWaiters, auditBudget);
@@ -97,6 +99,11 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     @Override
+    public long getRelayId() {
+        return relayId;
+    }
+
+    @Override
     public long getAcceptedMicros() {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         return confirmation == null ? 0 : confirmation.history().acceptedMicros();
@@ -109,6 +116,7 @@ public final class DeliveryHub implements SessionAcceptor {
         Session session = new Session(
                 runtime.nanoClock(),
                 options.silenceTimeout(),
+                relayId,
                 readiness,
                 suspended ? new DiscardingObserver() : observer,
                 loopFactory,

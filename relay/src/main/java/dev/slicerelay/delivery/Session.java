@@ -39,6 +39,7 @@ final class Session implements Link.Listener {
 
     private final LongSupplier nanoClock;
     private final Duration silenceTimeout;
+    private final long relayId;
     private final Readiness readiness;
     private final SessionObserver observer;
     private final DeliveryLoopFactory loopFactory;
@@ -66,6 +67,7 @@ final class Session implements Link.Listener {
     Session(
             LongSupplier nanoClock,
             Duration silenceTimeout,
+            long relayId,
             Readiness readiness,
             SessionObserver observer,
             DeliveryLoopFactory loopFactory,
@@ -75,6 +77,7 @@ final class Session implements Link.Listener {
             Grant grant) {
         this.nanoClock = nanoClock;
         this.silenceTimeout = silenceTimeout;
+        this.relayId = relayId;
         this.readiness = readiness;
         this.observer = observer;
         this.loopFactory = loopFactory;
@@ -224,7 +227,8 @@ final class Session implements Link.Listener {
         boolean needsMigration = hello.schemaHash() != generation.schemaHash();
         link.send(new Message.Welcome(
                 needsMigration ? ledger.getSchema() : null,
-                confirmation.history().acceptedMicros()));
+                confirmation.history().acceptedMicros(),
+                relayId));
         link.flush();
         DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), grant, () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();

@@ -16,6 +16,9 @@ public interface SessionAcceptor {
     /** Returns the {@link Message.Welcome#acceptedMicros} of new sessions. */
     long getAcceptedMicros();
 
+    /** Returns the {@link Message.Welcome#relayId} of all sessions. */
+    long getRelayId();
+
     /** Starts a session, which sends the welcome or a rejection. Called on the thread that owns {@code link}. */
     Link.Listener openSession(Message.Hello hello, Grant grant, Link link);
 }

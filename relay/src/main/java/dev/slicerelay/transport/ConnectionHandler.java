@@ -63,7 +63,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         } else if (listener != null) {
             listener.onMessage(message);
         } else if (!opened) {
-            opened = true;
+            opened = !(message instanceof Message.Probe);
             handleOpeningMessage(message);
         } else if (!(message instanceof Message.Heartbeat)) {
             throw new MalformedDataException("unexpected " + message.getClass().getSimpleName() + " before Welcome");
@@ -111,17 +111,27 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     private void handleOpeningMessage(Message message) {
         switch (message) {
-            case Message.Probe(int minReadyMillis, long minAcceptedMicros) -> {
-                link.send(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(minReadyMillis))
-                        && sessions.getAcceptedMicros() >= minAcceptedMicros));
-                link.close();
-            }
+            case Message.Probe probe -> answerProbe(probe);
+            case Message.Hello hello
+            when hello.relayId() != Message.Hello.ANY_RELAY && hello.relayId() != sessions.getRelayId() ->
+                link.rejectConnection(Reason.OTHER_RELAY, "the office requires another relay process");
             case Message.Hello hello -> authenticator.requestRefresh(link, fresh -> acceptOffice(hello, fresh));
             case Message.AdminRequest request ->
                 authenticator.requestRefresh(link, fresh -> acceptCommand(request, fresh));
             default ->
                 throw new MalformedDataException("the first message is "
                         + message.getClass().getSimpleName() + ", expected Hello, Probe or AdminRequest");
+        }
+    }
+
+    private void answerProbe(Message.Probe probe) {
+        link.sendAndFlush(new Message.Heartbeat(sessions.hasBeenReady(Duration.ofMillis(probe.minReadyMillis()))
+                && sessions.getAcceptedMicros() >= probe.minAcceptedMicros()));
+        if (link.isWritable()) {
+            pending.restartTimeout(channel);
+        } else {
+            // The client sends probes without reading the answers.
+            link.close();
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Bounds the number and the lifetime of connections that are not authenticated yet. Thread-safe. */
+/** Bounds the number and the idle time of connections that are not authenticated yet. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel needs no follow-up.
 final class PendingConnections {
     private final int maxCount;
@@ -24,15 +24,27 @@ final class PendingConnections {
 
     /** Adds a new connection. At the limit the oldest is closed, so idle connections cannot exclude new offices. */
     synchronized void addConnection(Channel channel) {
-        timeouts.put(
-                channel,
-                channel.eventLoop().schedule(() -> expireConnection(channel), timeout.toNanos(), TimeUnit.NANOSECONDS));
+        startTimeout(channel);
         channel.closeFuture().addListener(_ -> removeConnection(channel));
         if (timeouts.size() > maxCount) {
             Channel oldest = timeouts.sequencedKeySet().getFirst();
             removeConnection(oldest);
             oldest.close();
         }
+    }
+
+    /** Restarts the timeout of a connection that is still pending. */
+    synchronized void restartTimeout(Channel channel) {
+        if (timeouts.containsKey(channel)) {
+            removeConnection(channel);
+            startTimeout(channel);
+        }
+    }
+
+    private void startTimeout(Channel channel) {
+        timeouts.put(
+                channel,
+                channel.eventLoop().schedule(() -> expireConnection(channel), timeout.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     private void expireConnection(Channel channel) {

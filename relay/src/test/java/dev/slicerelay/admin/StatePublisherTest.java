@@ -191,6 +191,11 @@ final class StatePublisherTest {
                 authenticator,
                 new SessionAcceptor() {
                     @Override
+                    public long getRelayId() {
+                        return 1;
+                    }
+
+                    @Override
                     public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
                         throw new AssertionError("unexpected office connection");
                     }

@@ -170,7 +170,7 @@ final class SimulatedOffice implements OfficeSession.Listener {
             connection = new SimulatedConnection(environment, this, relay);
             lastMessageNanos = environment.queue.getNanos();
             checker.recordConnection();
-            running.onConnected(connection.officeEnd, id, new byte[0]);
+            running.onConnected(connection.officeEnd, id, new byte[0], Message.Hello.ANY_RELAY);
         }
     }
 

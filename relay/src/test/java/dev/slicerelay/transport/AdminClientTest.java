@@ -89,6 +89,8 @@ class AdminClientTest {
                 relay.openTlsConnection(relay.security.readSettings().getFingerprint());
         socket.writeMessage(new Message.Probe(minReadyMillis));
         assertThat(socket.readMessage(ServerFixture.TIMEOUT_MILLIS)).isEqualTo(new Message.Heartbeat(ready));
+        socket.writeMessage(new Message.Probe(0, ready ? 1 : 0));
+        assertThat(socket.readMessage(ServerFixture.TIMEOUT_MILLIS)).isEqualTo(new Message.Heartbeat(!ready));
     }
 
     private List<String> sendRequest(AdminClient sender, String json) throws IOException {

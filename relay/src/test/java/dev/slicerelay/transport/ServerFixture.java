@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real listener and authenticator on a source with offices 1 and 2. Its sessions echo each message. */
 final class ServerFixture implements AutoCloseable {
+    static final long RELAY_ID = 7;
     static final int READY_MILLIS = 1_000;
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final int TIMEOUT_MILLIS = Math.toIntExact(TIMEOUT.toMillis());
@@ -156,6 +157,11 @@ final class ServerFixture implements AutoCloseable {
     }
 
     private final class EchoAcceptor implements SessionAcceptor {
+        @Override
+        public long getRelayId() {
+            return RELAY_ID;
+        }
+
         @Override
         public long getAcceptedMicros() {
             return 0;

@@ -14,10 +14,13 @@ import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults in the middle of the first load of office 1, which reaches the relay through a proxy. */
 class InterruptedTransferTest {
@@ -89,9 +92,14 @@ class InterruptedTransferTest {
         fixture.awaitExactSlices();
     }
 
-    @Test
-    void loadResumesOnLinkThatDropsRepeatedlyUnderWrites() {
-        TcpProxy proxy = cluster.startProxy(cluster.startRelay().getPort());
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void loadResumesOnLinkThatDropsRepeatedlyUnderWrites(int balancedRelayCount) {
+        List<Integer> ports = Stream.generate(() -> cluster.startRelay().getPort())
+                .limit(balancedRelayCount)
+                .toList();
+        TcpProxy proxy = cluster.startProxy(ports.getFirst());
+        proxy.setTargetPorts(ports);
         proxy.setBandwidth(1_250_000);
         OfficeProcess office = startStalledLoad(proxy);
         int dropCount = 0;

@@ -114,7 +114,8 @@ final class RecordingOffice implements AutoCloseable {
         connectionRows.clear();
         try {
             socket = new TlsClient(token.fingerprint()).connect(Endpoint.parse(relay.getAddress()), TIMEOUT_MILLIS);
-            session.onConnected(new BlockingLink(socket), token.officeId(), token.getSecretBytes());
+            session.onConnected(
+                    new BlockingLink(socket), token.officeId(), token.getSecretBytes(), Message.Hello.ANY_RELAY);
             Message message;
             do {
                 message = receiveMessage();

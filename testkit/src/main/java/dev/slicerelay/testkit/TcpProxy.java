@@ -28,7 +28,8 @@ public final class TcpProxy implements AutoCloseable {
     private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
     private final AtomicLong downstreamByteCount = new AtomicLong();
 
-    private volatile int targetPort;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private volatile List<Integer> targetPorts;
     private volatile long blackholeThreshold = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
@@ -38,7 +39,7 @@ public final class TcpProxy implements AutoCloseable {
 
     private TcpProxy(int targetPort) throws IOException {
         this.listener = new ServerSocket(Ports.allocatePort(), 1024, InetAddress.getLoopbackAddress());
-        this.targetPort = targetPort;
+        this.targetPorts = List.of(targetPort);
     }
 
     /** Starts a proxy to the loopback port {@code targetPort}. */
@@ -62,12 +63,22 @@ public final class TcpProxy implements AutoCloseable {
 
     /** Returns {@code database}, which listens on the target port, as reached through this proxy. */
     public Database routeDatabase(Database database) {
-        return new Database(database.jdbcUrl().replace(":" + targetPort + "/", ":" + getPort() + "/"));
+        return new Database(database.jdbcUrl().replace(":" + targetPorts.getFirst() + "/", ":" + getPort() + "/"));
     }
 
     /** Directs new connections to {@code targetPort}, as a DNS change does. Open connections keep their target. */
     public void setTargetPort(int targetPort) {
-        this.targetPort = targetPort;
+        setTargetPorts(List.of(targetPort));
+    }
+
+    /** Directs new connections to each of {@code ports} in turn, as a load balancer does. */
+    public void setTargetPorts(List<Integer> ports) {
+        targetPorts = ports;
+    }
+
+    /** Returns the number of connections made so far. */
+    public int getConnectionCount() {
+        return connectionCount.get();
     }
 
     /** Returns the number of bytes forwarded from the target to clients. */
@@ -166,6 +177,8 @@ public final class TcpProxy implements AutoCloseable {
 
         void connectTarget() throws IOException, InterruptedException {
             waitUntilHealed();
+            List<Integer> ports = targetPorts;
+            int targetPort = ports.get(connectionCount.getAndIncrement() % ports.size());
             target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
             startDirection(client, target, _ -> {});
             startDirection(target, client, downstreamByteCount::addAndGet);
