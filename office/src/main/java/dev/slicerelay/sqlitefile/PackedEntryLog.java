@@ -44,14 +44,27 @@ final class PackedEntryLog extends ChangeLog {
 
     @Override
     void sortSpilledBlocks() throws IOException {
+        long entryCount = countEntries(unsortedExtents);
         int groupSize = space.maxSortEntryCount / space.blockChangeCount;
+        List<PackedRunMerger.Run> groups = new ArrayList<>();
         for (int start = 0; start < unsortedExtents.size(); start += groupSize) {
-            sortGroup(unsortedExtents.subList(start, Math.min(unsortedExtents.size(), start + groupSize)));
+            groups.add(sortGroup(unsortedExtents.subList(start, Math.min(unsortedExtents.size(), start + groupSize))));
         }
         unsortedExtents.clear();
+        PackedRunMerger merger = new PackedRunMerger(space.getFile(), space.blockChangeCount);
+        runs.add(merger.mergeRuns(groups).extents());
+        hasDroppedChanges |= countEntries(runs.getLast()) < entryCount;
     }
 
-    private void sortGroup(List<SpillFile.Extent> group) throws IOException {
+    private static long countEntries(List<SpillFile.Extent> extents) {
+        long entryCount = 0;
+        for (SpillFile.Extent extent : extents) {
+            entryCount += extent.changeCount();
+        }
+        return entryCount;
+    }
+
+    private PackedRunMerger.Run sortGroup(List<SpillFile.Extent> group) throws IOException {
         SpillFile file = space.getFile();
         long[] entries = space.radixSorter.reserveInput(group.size() * space.blockChangeCount);
         int entryCount = 0;
@@ -65,7 +78,7 @@ final class PackedEntryLog extends ChangeLog {
         for (int index = 0; index < keptCount; index += space.blockChangeCount) {
             run.add(file.writeEntries(entries, index, Math.min(space.blockChangeCount, keptCount - index)));
         }
-        runs.add(run);
+        return new PackedRunMerger.Run(run, entries[0], entries[keptCount - 1]);
     }
 
     @Override

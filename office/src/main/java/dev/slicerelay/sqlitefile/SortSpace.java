@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory budget and the spill file that any number of {@link ChangeSorter}s share. Not thread-safe.
  *
- * <p>A sorter keeps only its last, incomplete block in memory. Those blocks get a quarter of the budget, the cells
- * being sorted another quarter, and the arrays of the radix sort one half. A single change may exceed the budget.
+ * <p>A sorter keeps only its last, incomplete block in memory. Those blocks get a quarter of the budget. So do the
+ * cells being sorted, the arrays of the radix sort, and the blocks of a cursor. A single change may exceed the budget.
  */
 public final class SortSpace implements Closeable {
     final RadixSorter radixSorter = new RadixSorter();
@@ -30,7 +30,7 @@ public final class SortSpace implements Closeable {
         blockByteCount = Math.clamp(Long.highestOneBit(memoryBudgetBytes / 64), 64, SpillFile.MAX_BLOCK_BYTE_COUNT);
         blockChangeCount = blockByteCount / (SpillFile.MAX_BLOCK_BYTE_COUNT / SpillFile.MAX_BLOCK_CHANGE_COUNT);
         maxSortByteCount = Math.clamp(memoryBudgetBytes / 4, blockByteCount, 1 << 28);
-        maxSortEntryCount = maxSortByteCount / Long.BYTES;
+        maxSortEntryCount = maxSortByteCount / (3 * Long.BYTES);
     }
 
     void registerSorter(ChangeSorter sorter) {

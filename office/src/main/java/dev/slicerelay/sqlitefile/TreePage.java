@@ -23,8 +23,6 @@ final class TreePage extends CellList {
     /** Lets a cell's header be parsed before its end is compared with the end of the page. */
     private static final int PADDING_SIZE = 32;
 
-    private static final long NO_ABBREVIATION = 1;
-
     int pageNumber;
     boolean isLeaf;
     /** Child {@code i} precedes cell {@code i}, and child {@link #count} is the rightmost one. */
@@ -300,36 +298,50 @@ final class TreePage extends CellList {
 
     private void abbreviateKeys() throws IOException {
         boolean isAscendingPair = order.isAscendingPair();
-        byte[] cells = bytes;
-        for (int index = 0; index < count; index++) {
-            int offset = bounds[index + 1];
-            int firstType = cells[offset + 2];
-            int secondType = cells[offset + 3];
-            if (isAscendingPair && cells[offset + 1] == 3 && ((firstType | secondType) & ~15) == 0) {
-                int firstSize = SerialTypes.getSize(firstType);
-                long highKey = abbreviateSmallField(cells, offset + 4, firstType);
-                long lowKey = abbreviateSmallField(cells, offset + 4 + firstSize, secondType);
-                highKeys[index] = highKey;
-                lowKeys[index] = lowKey;
-                if (KeyOrder.isExact(highKey | lowKey)
-                        && cells[offset] == 3 + firstSize + SerialTypes.getSize(secondType)) {
-                    continue;
-                }
+        for (int index = 0; index < count; ) {
+            int nextIndex = isAscendingPair ? abbreviateSmallPairs(index) : index;
+            if (nextIndex == index) {
+                wrapKey(index, keyReader, order.getFieldCount());
+                highKeys[index] = order.computeHighKey(keyReader);
+                lowKeys[index] = order.computeLowKey(keyReader, order.getFieldCount(), highKeys[index]);
+                nextIndex++;
             }
-            wrapKey(index, keyReader, order.getFieldCount());
-            highKeys[index] = order.computeHighKey(keyReader);
-            lowKeys[index] = order.computeLowKey(keyReader, order.getFieldCount(), highKeys[index]);
+            index = nextIndex;
         }
     }
 
-    /** Abbreviates NULL or an integer of at most four bytes. */
-    private static long abbreviateSmallField(byte[] cells, int offset, int type) {
-        if (type >= 1 && type <= Integer.BYTES) {
-            return (long) (Encoding.readInt(cells, offset) >> (Integer.SIZE - Byte.SIZE * type)) << 1;
+    /**
+     * If an entry consists of two integers of at most 4 bytes, or of NULL and one, abbreviates it and the following
+     * entries with the same header. Returns the index after them.
+     */
+    private int abbreviateSmallPairs(int fromIndex) {
+        byte[] cells = bytes;
+        int offset = bounds[fromIndex + 1];
+        int header = Encoding.readInt(cells, offset);
+        int firstType = cells[offset + 2];
+        int secondSize = cells[offset + 3];
+        boolean isConstant =
+                firstType == SerialTypes.NULL || firstType == SerialTypes.ZERO || firstType == SerialTypes.ONE;
+        int firstSize = isConstant ? 0 : firstType;
+        if (firstSize < 0
+                || firstSize > Integer.BYTES
+                || secondSize < 1
+                || secondSize > Integer.BYTES
+                || cells[offset] != 3 + firstSize + secondSize
+                || cells[offset + 1] != 3) {
+            return fromIndex;
         }
-        if (type == SerialTypes.ZERO || type == SerialTypes.ONE) {
-            return 2L * (type - SerialTypes.ZERO);
-        }
-        return type == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : NO_ABBREVIATION;
+        long constantKey =
+                firstType == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : 2L * (firstType - SerialTypes.ZERO);
+        int firstShift = Integer.SIZE - Byte.SIZE * firstSize;
+        int secondShift = Integer.SIZE - Byte.SIZE * secondSize;
+        int index = fromIndex;
+        do {
+            offset = bounds[index + 1] + Integer.BYTES;
+            highKeys[index] = isConstant ? constantKey : (long) (Encoding.readInt(cells, offset) >> firstShift) << 1;
+            lowKeys[index] = (long) (Encoding.readInt(cells, offset + firstSize) >> secondShift) << 1;
+            index++;
+        } while (index < count && Encoding.readInt(cells, bounds[index + 1]) == header);
+        return index;
     }
 }

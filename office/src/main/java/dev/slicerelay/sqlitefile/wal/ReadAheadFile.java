@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 
 /**
- * Reads pages from a file. The size of a read doubles while accesses are nearly sequential, and halves when they continue
- * elsewhere. A single access elsewhere, such as to an interior page between two leaves, leaves the buffer as it is.
+ * Reads pages from a file. The size of a read doubles while accesses are nearly sequential. There are two buffers,
+ * because the leaves of a b-tree that has grown alternate between its old pages and appended ones. A single access
+ * elsewhere, such as to an interior page between two leaves, leaves both as they are.
  */
 final class ReadAheadFile {
     /** Copying this fraction of a full buffer in vain costs about as much as another read. */
@@ -14,9 +15,9 @@ final class ReadAheadFile {
 
     private final Source source;
     private final int pageSize;
-    private final byte[] buffer;
-    private long bufferOffset;
-    private int bufferedBytes;
+    private final int maxReadBytes;
+    private Window current = new Window();
+    private Window previous = new Window();
     private long missedOffset;
 
     /** A file that is read by offset. */
@@ -37,33 +38,35 @@ final class ReadAheadFile {
     ReadAheadFile(Source source, int pageSize, int maxReadBytes) {
         this.source = source;
         this.pageSize = pageSize;
-        buffer = new byte[maxReadBytes];
+        this.maxReadBytes = maxReadBytes;
     }
 
     /** The page at {@code offset} must not have changed since {@code source} first returned any of its bytes. */
     void readPage(long offset, byte[] target) throws IOException {
-        if (offset < bufferOffset || offset + pageSize > bufferOffset + bufferedBytes) {
-            if (isNear(offset, bufferOffset, bufferedBytes)) {
-                fillBuffer(offset, 2 * bufferedBytes);
-            } else if (isNear(offset, missedOffset + pageSize, 0)) {
-                fillBuffer(offset, bufferedBytes / 2);
-            } else {
-                missedOffset = offset;
-                readAtLeastOnePage(offset, target, pageSize);
-                return;
+        if (!current.containsPage(offset)) {
+            if (previous.containsPage(offset) || (!current.isNear(offset) && previous.isNear(offset))) {
+                swapWindows();
+            } else if (!current.isNear(offset)) {
+                if (!isNearRange(offset, missedOffset + pageSize, 0)) {
+                    missedOffset = offset;
+                    readAtLeastOnePage(offset, target, pageSize);
+                    return;
+                }
+                swapWindows();
+                current.length = Math.min(current.length, pageSize);
             }
         }
-        System.arraycopy(buffer, (int) (offset - bufferOffset), target, 0, pageSize);
+        current.readPage(offset, target);
     }
 
-    private boolean isNear(long offset, long rangeOffset, int rangeBytes) {
-        return offset >= rangeOffset && offset <= rangeOffset + rangeBytes + buffer.length / SKIP_DIVISOR;
+    private void swapWindows() {
+        Window next = previous;
+        previous = current;
+        current = next;
     }
 
-    private void fillBuffer(long offset, int preferredBytes) throws IOException {
-        bufferOffset = offset;
-        bufferedBytes = 0;
-        bufferedBytes = readAtLeastOnePage(offset, buffer, Math.clamp(preferredBytes, pageSize, buffer.length));
+    private boolean isNearRange(long offset, long rangeOffset, int rangeBytes) {
+        return offset >= rangeOffset && offset <= rangeOffset + rangeBytes + maxReadBytes / SKIP_DIVISOR;
     }
 
     private int readAtLeastOnePage(long offset, byte[] target, int maxLength) throws IOException {
@@ -76,5 +79,32 @@ final class ReadAheadFile {
             length += count;
         }
         return length;
+    }
+
+    private final class Window {
+        private byte[] buffer = new byte[0];
+        private long startOffset;
+        private int length;
+
+        boolean containsPage(long offset) {
+            return offset >= startOffset && offset + pageSize <= startOffset + length;
+        }
+
+        boolean isNear(long offset) {
+            return isNearRange(offset, startOffset, length);
+        }
+
+        void readPage(long offset, byte[] target) throws IOException {
+            if (!containsPage(offset)) {
+                int readBytes = Math.clamp(2L * length, pageSize, maxReadBytes);
+                if (buffer.length < readBytes) {
+                    buffer = new byte[readBytes];
+                }
+                startOffset = offset;
+                length = 0;
+                length = readAtLeastOnePage(offset, buffer, readBytes);
+            }
+            System.arraycopy(buffer, (int) (offset - startOffset), target, 0, pageSize);
+        }
     }
 }
