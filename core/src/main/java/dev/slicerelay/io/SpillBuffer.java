@@ -38,6 +38,10 @@ public final class SpillBuffer implements AutoCloseable {
         }
     }
 
+    public long getHeapBytes() {
+        return heapBytes;
+    }
+
     public byte[] readBytes(Handle handle) {
         try {
             return handle.data() != null

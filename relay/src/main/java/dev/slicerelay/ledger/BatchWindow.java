@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class BatchWindow {
     private final TreeMap<Long, Integer> graphPins = new TreeMap<>();
     private final TreeMap<Long, Integer> imagePins = new TreeMap<>();
     private final Set<Pin> suspendedPins = new HashSet<>();
+    private final AtomicLong planBytes = new AtomicLong();
     private Batch oldest;
     private volatile Batch head;
     private long byteCount;
@@ -65,11 +67,15 @@ final class BatchWindow {
         return new Pin(batch);
     }
 
-    /** Evicts the unpinned batches that have expired, and the oldest batches beyond {@code maxByteCount} that no active pin holds. */
+    /**
+     * Evicts the unpinned batches that have expired, and the oldest batches that no active pin holds until batches and plans fit
+     * in {@code maxByteCount}. Half of that is always left to batches, without which no office could be served live.
+     */
     synchronized Bounds evictBatches(long nowNanos, long maxByteCount) {
+        long maxBatchBytes = Math.max(maxByteCount / 2, maxByteCount - planBytes.get());
         for (Batch next = oldest.getNext(); next != null; next = oldest.getNext()) {
             long horizon = oldest.getPosition().horizon();
-            boolean isOverBudget = byteCount > maxByteCount;
+            boolean isOverBudget = byteCount > maxBatchBytes;
             if (isOverBudget && graphPins.containsKey(horizon)) {
                 suspendedPins.stream()
                         .filter(pin -> pin.position.horizon() == horizon)
@@ -137,6 +143,12 @@ final class BatchWindow {
         /** Pins only the images, which must still be pinned, beyond the life of this pin, until the returned action runs. */
         Runnable retainImages() {
             return pinImages(position.horizon());
+        }
+
+        /** Counts a plan's memory against the window's budget until the returned action runs. */
+        Runnable reserveBytes(long reservedBytes) {
+            planBytes.addAndGet(reservedBytes);
+            return () -> planBytes.addAndGet(-reservedBytes);
         }
 
         @Override

@@ -185,9 +185,7 @@ public final class Ledger {
     public void releaseHorizons(Releaser releaser) {
         long nowNanos = options.nanoClock().getAsLong();
         sharedRows.evictUnusedRows();
-        long otherBytes = sharedRows.getByteCount()
-                + requireNonNull(sharedScan.get()).map(SharedScan::getByteCount).orElse(0L);
-        BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.memoryBytes() - otherBytes);
+        BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.getWindowBytes());
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
         if (nowNanos - rebuildNanos
@@ -374,7 +372,7 @@ public final class Ledger {
         return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(new SharedScan(
                 getHead().horizon(),
                 options.nanoClock().getAsLong(),
-                Math.min(options.comparisonHeapBytes(), options.memoryBytes() / 2)))));
+                options.getCacheBytes()))));
     }
 
     /** Compares {@code view} with rows that this process can read. */

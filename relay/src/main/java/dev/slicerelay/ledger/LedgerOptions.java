@@ -14,8 +14,9 @@ import java.util.random.RandomGenerator;
  * @param logRetention how far back, by the source's clock, a catch-up can start
  * @param groupRowCount the typical size of a row group; a power of two
  * @param planHeapBytes the size beyond which a plan goes to a temporary file
- * @param comparisonHeapBytes the limit for a shared scan, and for the difference between two stores
- * @param memoryBytes the budget for batches, pins, plans and shared scans together
+ * @param comparisonHeapBytes the limit for each cache, and for the difference between two stores
+ * @param memoryBytes the budget for all that offices can make a relay keep. A quarter is for batches, pins and plans, and
+ *     one each for three caches: the sorted rows of moves, their columns and chunks, and a shared scan.
  * @param fileExecutor writes the membership log; with two threads, batches are recorded while a segment is synced
  */
 public record LedgerOptions(
@@ -29,6 +30,8 @@ public record LedgerOptions(
         Executor fileExecutor,
         RandomGenerator random,
         LongSupplier nanoClock) {
+    private static final int MEMORY_SHARE_COUNT = 4;
+
     public static LedgerOptions createDefault(Duration logRetention, Executor fileExecutor) {
         return new LedgerOptions(
                 Duration.ofSeconds(45),
@@ -37,9 +40,17 @@ public record LedgerOptions(
                 ChunkCodec.MAX_ROW_COUNT,
                 128 << 10,
                 Runtime.getRuntime().maxMemory() / 8,
-                Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30),
+                Math.min(Runtime.getRuntime().maxMemory() / 2, 2L << 30),
                 fileExecutor,
                 new SecureRandom(),
                 System::nanoTime);
+    }
+
+    long getWindowBytes() {
+        return memoryBytes / MEMORY_SHARE_COUNT;
+    }
+
+    long getCacheBytes() {
+        return Math.min(comparisonHeapBytes, memoryBytes / MEMORY_SHARE_COUNT);
     }
 }

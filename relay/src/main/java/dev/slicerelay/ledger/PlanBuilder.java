@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * depend on row ids, which differ between relays.
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
+    private static final long GROUP_OVERHEAD_BYTES = 80;
+
     private final Path spillDirectory;
     private final Schema schema;
     private final RowImages images;
@@ -114,7 +116,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
             groups.addAll(group.stored);
         }
         groups.sort(Comparator.comparingInt(PlanBuilder::getDeliveryOrder));
-        List<Runnable> releaseActions = new ArrayList<>(List.of(retainImages(pin)));
+        List<Runnable> releaseActions = new ArrayList<>(List.of(retainImages(pin), pin.reserveBytes(storage.getHeapBytes() + GROUP_OVERHEAD_BYTES * groups.size())));
         selections.forEach(selection -> releaseActions.add(selection.release()));
         built = true;
         return new Plan(target, slot, groups, storage, releaseActions);

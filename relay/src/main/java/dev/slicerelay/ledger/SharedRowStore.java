@@ -58,7 +58,7 @@ final class SharedRowStore {
         this.schema = schema;
         this.images = images;
         this.options = options;
-        maxByteCount = options.memoryBytes() / 3;
+        maxByteCount = options.getCacheBytes();
         encoder = new SelectionEncoder(maxByteCount, options.nanoClock());
     }
 

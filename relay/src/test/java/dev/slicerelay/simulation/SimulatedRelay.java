@@ -51,7 +51,7 @@ final class SimulatedRelay {
                 environment.chooseInt(1, 2, 8, 4096),
                 environment.chooseInt(16, 1 << 20),
                 environment.chooseInt(0, 1 << 30, 1 << 30, 1 << 30),
-                environment.chooseInt(2_000, 20_000, 1 << 30, 1 << 30),
+                environment.chooseInt(2_400, 20_000, 1 << 30, 1 << 30, 1 << 30),
                 Runnable::run,
                 environment.random,
                 environment.queue::getNanos);
