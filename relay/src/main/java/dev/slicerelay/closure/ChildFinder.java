@@ -19,6 +19,7 @@ final class ChildFinder {
     /** Outside a cycle, any child will do. */
     private static final int SUFFICIENT_CHILD_COUNT = 16;
 
+    /** A search of a cycle visits many rows, so one scan finds the children of all. */
     private static final int ALL_VALUES = -2;
 
     private final OfficeSets sets;
@@ -43,7 +44,7 @@ final class ChildFinder {
         if (value == Slices.NOT_FOUND) {
             return IntStream.empty();
         }
-        Scan scan = new Scan(flow, flow.source().hasInternalOutput(flow) ? ALL_VALUES : value);
+        Scan scan = new Scan(flow, flow.target().isCyclic() ? ALL_VALUES : value);
         long[] references = referencesByScan.get(scan);
         if (references == null) {
             requestedScan = scan;
