@@ -100,7 +100,7 @@ final class CellLog extends ChangeLog {
             group.count = 0;
             group.reserveCapacity(changeCount, byteCount);
             for (SpillFile.Extent extent : unsortedExtents.subList(start, end)) {
-                space.getFile().readBlock(extent, group);
+                space.getFile().readBlock(extent, group, true);
                 space.getFile().releaseExtent(extent);
             }
             writeRun(group);

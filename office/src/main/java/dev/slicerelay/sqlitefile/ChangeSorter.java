@@ -111,15 +111,27 @@ public final class ChangeSorter {
 
     /** Returns a new cursor, which is valid until a change is added to this sorter. */
     public ChangeCursor openCursor() throws IOException {
+        return createCursor(true);
+    }
+
+    /** Like {@link #openCursor}, but the records of a rowid table's rows are not read, and must not be accessed. */
+    public ChangeCursor openKeyCursor() throws IOException {
+        return createCursor(order.isIndex());
+    }
+
+    private ChangeCursor createCursor(boolean readsCells) throws IOException {
         sortChanges();
         List<RunReader> runs = packedEntries.openRuns();
         runs.addAll(cells.openRuns());
+        for (RunReader run : runs) {
+            run.readsCells = readsCells;
+        }
         return new ChangeCursor(cells, runs);
     }
 
     /** Sorts the changes, and returns whether a key has had more than one. */
     public boolean hasDroppedChanges() throws IOException {
-        openCursor().skipToDroppedChange();
+        openKeyCursor().skipToDroppedChange();
         return cells.hasDroppedChanges || packedEntries.hasDroppedChanges;
     }
 

@@ -10,6 +10,8 @@ final class RunReader {
     int index;
     /** Among equal keys, the change of the run with the highest sequence number wins. */
     int sequenceNumber;
+    /** False if the reader of a rowid table's run needs only rowids and delete flags. */
+    boolean readsCells = true;
 
     private final SortSpace space;
     private final List<SpillFile.Extent> extents;
@@ -42,7 +44,7 @@ final class RunReader {
             PackedEntries.unpackEntries(packedEntries, extent.changeCount(), block);
         } else {
             block.count = 0;
-            space.getFile().readBlock(extent, block);
+            space.getFile().readBlock(extent, block, readsCells);
         }
         return true;
     }

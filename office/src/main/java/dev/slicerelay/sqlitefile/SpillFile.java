@@ -72,36 +72,34 @@ final class SpillFile implements Closeable {
         longs.put(0, block.highKeys, 0, count).put(count, block.lowKeys, 0, keyCount - count);
         integers.put(2 * keyCount, block.bounds, 1, count);
         buffer.put(flagsOffset, block.deleteFlags, 0, count);
-        int headerSize = flagsOffset + count;
-        for (int offset = block.bounds[count]; offset < block.bytes.length; headerSize = 0) {
-            int length = Math.min(block.bytes.length - offset, buffer.capacity() - headerSize);
-            buffer.put(headerSize, block.bytes, offset, length);
-            writeBuffer(extent, headerSize + length);
+        writeBuffer(extent, flagsOffset + count);
+        for (int offset = block.bounds[count]; offset < block.bytes.length; ) {
+            int length = Math.min(block.bytes.length - offset, buffer.capacity());
+            buffer.put(0, block.bytes, offset, length);
+            writeBuffer(extent, length);
             offset += length;
         }
         return extent;
     }
 
-    /** Appends the changes of {@code extent} to {@code block}. */
-    void readBlock(Extent extent, ChangeBlock block) throws IOException {
+    /** Appends the changes of {@code extent} to {@code block}. It has no cells unless {@code readsCells}. */
+    void readBlock(Extent extent, ChangeBlock block, boolean readsCells) throws IOException {
         int count = extent.changeCount;
-        block.reserveCapacity(count, extent.byteCount);
+        block.reserveCapacity(count, readsCells ? extent.byteCount : 0);
         int firstIndex = block.count;
         int keyCount = block.order.isIndex() ? 2 * count : count;
         int flagsOffset = keyCount * Long.BYTES + count * Integer.BYTES;
-        int headerSize = flagsOffset + count;
         int[] bounds = block.bounds;
-        int end = bounds[firstIndex];
         Iterator<Range> ranges = extent.ranges.iterator();
-        for (int offset = end - extent.byteCount; offset < end; headerSize = 0) {
-            int length = Math.min(end - offset, buffer.capacity() - headerSize);
-            readBuffer(ranges, headerSize + length);
-            if (headerSize > 0) {
-                longs.get(0, block.highKeys, firstIndex, count).get(count, block.lowKeys, firstIndex, keyCount - count);
-                integers.get(2 * keyCount, bounds, firstIndex + 1, count);
-                buffer.get(flagsOffset, block.deleteFlags, firstIndex, count);
-            }
-            buffer.get(headerSize, block.bytes, offset, length);
+        readBuffer(ranges, flagsOffset + count);
+        longs.get(0, block.highKeys, firstIndex, count).get(count, block.lowKeys, firstIndex, keyCount - count);
+        integers.get(2 * keyCount, bounds, firstIndex + 1, count);
+        buffer.get(flagsOffset, block.deleteFlags, firstIndex, count);
+        int end = bounds[firstIndex];
+        for (int offset = end - extent.byteCount; readsCells && offset < end; ) {
+            int length = Math.min(end - offset, buffer.capacity());
+            readBuffer(ranges, length);
+            buffer.get(0, block.bytes, offset, length);
             offset += length;
         }
         block.count += count;

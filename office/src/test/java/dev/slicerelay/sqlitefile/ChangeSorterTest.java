@@ -79,6 +79,12 @@ class ChangeSorterTest {
                 actual.add(Map.entry(key, value));
             }
             assertThat(actual).isEqualTo(List.copyOf(expected.entrySet()));
+            ChangeCursor keys = sorter.openKeyCursor();
+            for (Map.Entry<Long, Long> change : actual) {
+                assertThat(keys.advanceChange()).isTrue();
+                assertThat(keys.getRowid()).isEqualTo(isIndex ? change.getKey() & 127 : change.getKey());
+                assertThat(keys.isDelete()).isEqualTo(change.getValue() == DELETED);
+            }
             assertThat(sorter.hasDroppedChanges()).isEqualTo(hasDuplicates);
             assertThat(sorter.isEmpty()).isEqualTo(expected.isEmpty());
         }

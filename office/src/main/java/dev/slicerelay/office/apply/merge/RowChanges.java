@@ -104,7 +104,7 @@ final class RowChanges {
     /** Returns the changes in the order of {@code tree}, each starting with its key, or null if that is not the key's tree. */
     @Nullable
     ChangeCursor findKeyCursor(TreeLayout tree) throws IOException {
-        return !hasHiddenRowid && tree.name().equals(keyTree.name()) ? sorter.openCursor() : null;
+        return !hasHiddenRowid && tree.name().equals(keyTree.name()) ? sorter.openKeyCursor() : null;
     }
 
     /** Must precede the merge of the table's indexes. */
