@@ -37,11 +37,15 @@ public final class Statements {
             PreparedStatement statement, RowMapper<T> mapper, @Nullable Object... parameters) throws SQLException {
         bindParameters(statement, parameters);
         try (ResultSet result = statement.executeQuery()) {
-            List<T> rows = new ArrayList<>();
-            while (result.next()) {
-                rows.add(mapper.mapRow(result));
-            }
-            return rows;
+            return mapRows(result, mapper);
         }
+    }
+
+    public static <T> List<T> mapRows(ResultSet result, RowMapper<T> mapper) throws SQLException {
+        List<T> rows = new ArrayList<>();
+        while (result.next()) {
+            rows.add(mapper.mapRow(result));
+        }
+        return rows;
     }
 }

@@ -3,6 +3,7 @@ package dev.slicerelay.capture;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -58,6 +59,8 @@ public final class ChangeFeed implements AutoCloseable {
      * @param spillDirectory holds the temporary files of batches that exceed the memory limit
      */
     public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
+
+    private record PollResult(Horizons.Poll poll, @Nullable JournalPrefix prefix) {}
 
     public ChangeFeed(Source source, ChangeSink sink, Options options) {
         this.source = source;
@@ -151,19 +154,27 @@ public final class ChangeFeed implements AutoCloseable {
         Confirmations confirmations = new Confirmations();
         String coveredSnapshot = "";
         long verifiedEpoch = 0;
+        boolean isBusy = false;
         while (!isClosed() && !rebuildRequested.get()) {
             long startNanos = System.nanoTime();
-            Horizons.Poll poll = Horizons.pollSource(connection, coveredSnapshot, HORIZON_INTERVAL);
+            long startHorizon = current.getHorizonNumber();
+            PollResult result = pollSource(connection, coveredSnapshot, isBusy, startHorizon);
+            Horizons.Poll poll = result.poll();
+            JournalPrefix prefix = result.prefix();
             coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
             // A new epoch may be that of a restored source, whose horizon of the same number is another one.
-            while (poll.epoch() != verifiedEpoch || current.getHorizonNumber() < poll.latestHorizon()) {
-                current.advanceSink(connection);
+            while (prefix != null
+                    || poll.epoch() != verifiedEpoch
+                    || current.getHorizonNumber() < poll.latestHorizon()) {
+                current.advanceSink(connection, prefix);
+                prefix = null;
                 recordHorizon(current);
                 if (current.needsRebuild()) {
                     return;
                 }
                 verifiedEpoch = poll.epoch();
             }
+            isBusy = current.getHorizonNumber() > startHorizon;
             if (poll.outcome() == Horizons.Outcome.CATALOG_CHANGED) {
                 CatalogRecorder.recordCatalog(source, retryLimit);
             }
@@ -178,6 +189,18 @@ public final class ChangeFeed implements AutoCloseable {
             }
             Duration interval = poll.outcome() == Horizons.Outcome.DEFERRED ? BUSY_POLL_INTERVAL : IDLE_POLL_INTERVAL;
             awaitClose(startNanos + interval.toNanos() - System.nanoTime());
+        }
+    }
+
+    /** On a busy source, the same round trip reads the batches after {@code horizon}. An idle one is spared that query. */
+    private static PollResult pollSource(Connection connection, String coveredSnapshot, boolean isBusy, long horizon)
+            throws SQLException {
+        try (StatementPipeline pipeline = new StatementPipeline(connection)) {
+            Horizons.addPoll(pipeline, coveredSnapshot, HORIZON_INTERVAL);
+            if (isBusy) {
+                JournalPrefix.addStatements(pipeline, horizon);
+            }
+            return new PollResult(Horizons.readPoll(pipeline), isBusy ? JournalPrefix.readResults(pipeline) : null);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.slicerelay.capture;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +11,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded on other threads while the caller reads
- * further. Not thread-safe.
+ * Adds journal tuples to one batch, in order. Full blocks of tuples are decoded, and partitioned if the batch has spilled, on other
+ * threads while the caller reads further. Not thread-safe.
  */
 final class DecodingPipeline {
     private static final int BLOCK_BYTES = 256 << 10;
@@ -23,7 +25,11 @@ final class DecodingPipeline {
     private long tupleBytes;
     private long pendingBytes;
 
-    private record PendingBlock(CompletableFuture<List<RecordDecoder.ChangeRecord>> records, long byteCount) {}
+    /** Each readable record is either in {@code records} or in {@code partitionedImages}. */
+    private record DecodedBlock(
+            List<RecordDecoder.ChangeRecord> records, Int2ObjectMap<SpillFile.EncodedEntries> partitionedImages) {}
+
+    private record PendingBlock(CompletableFuture<DecodedBlock> decoded, long byteCount) {}
 
     DecodingPipeline(RecordDecoder decoder, JournalBatch batch) {
         this.decoder = decoder;
@@ -49,20 +55,35 @@ final class DecodingPipeline {
         List<JournalTuple> block = tuples;
         RecordDecoder blockDecoder = decoder.copyDecoder();
         BitSet skippedTables = (BitSet) batch.unreadableTables().clone();
+        boolean isSpilled = batch.changes().isSpilled();
         pendingBlocks.add(new PendingBlock(
                 CompletableFuture.supplyAsync(
-                        () -> blockDecoder.decodeTuples(block, skippedTables), Thread::startVirtualThread),
+                        () -> prepareBlock(blockDecoder.decodeTuples(block, skippedTables), isSpilled),
+                        Thread::startVirtualThread),
                 tupleBytes));
         pendingBytes += tupleBytes;
         tuples = new ArrayList<>();
         tupleBytes = 0;
     }
 
+    private DecodedBlock prepareBlock(List<RecordDecoder.ChangeRecord> records, boolean isSpilled) {
+        if (!isSpilled) {
+            return new DecodedBlock(records, Int2ObjectMaps.emptyMap());
+        }
+        return new DecodedBlock(
+                records.stream()
+                        .filter(record -> record.oldImage() == null && record.newImage() == null)
+                        .toList(),
+                batch.changes().partitionImages(records));
+    }
+
     private void drainBlocks(long remainingBytes) throws IOException {
         while (pendingBytes > remainingBytes) {
             PendingBlock block = pendingBlocks.remove();
             pendingBytes -= block.byteCount();
-            addRecords(block.records().join());
+            DecodedBlock decoded = block.decoded().join();
+            addRecords(decoded.records());
+            batch.changes().addPartitionedImages(decoded.partitionedImages());
         }
     }
 

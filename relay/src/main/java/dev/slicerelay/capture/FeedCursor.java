@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +20,6 @@ import org.slf4j.LoggerFactory;
 final class FeedCursor {
 
     private static final Logger LOG = LoggerFactory.getLogger(FeedCursor.class);
-    private static final int MAX_HORIZONS_PER_READ = 1024;
 
     private final Source source;
     private final ChangeSink sink;
@@ -66,11 +66,16 @@ final class FeedCursor {
         return needsRebuild;
     }
 
-    /** Verifies that the source has the current horizon, and applies a bounded number of later ones. */
-    void advanceSink(Connection connection) throws SQLException, IOException {
+    /**
+     * Verifies that the source has the current horizon, and applies a bounded number of later ones.
+     *
+     * @param prefetched the prefix from the current horizon, if it has been read already
+     */
+    void advanceSink(Connection connection, @Nullable JournalPrefix prefetched) throws SQLException, IOException {
         try {
-            List<Horizon> horizons =
-                    Horizons.readRange(connection, horizon.getNumber(), horizon.getNumber() + MAX_HORIZONS_PER_READ);
+            JournalPrefix prefix =
+                    prefetched != null ? prefetched : JournalPrefix.queryPrefix(connection, horizon.getNumber());
+            List<Horizon> horizons = prefix.horizons();
             if (horizons.isEmpty() || !horizons.getFirst().equals(horizon)) {
                 throw new JournalReader.JournalGapException(horizon.position());
             }
@@ -81,6 +86,7 @@ final class FeedCursor {
             boolean explained = (stateId == horizon.catalogStateId() || enterState(connection, stateId))
                     && applyBatches(
                             connection,
+                            prefix,
                             horizons.stream()
                                     .takeWhile(next -> next.catalogStateId() <= stateId)
                                     .toList());
@@ -131,9 +137,10 @@ final class FeedCursor {
         reader = new JournalReader(source, definition.schema(), next, spillDirectory);
     }
 
-    /** Returns false if it stopped before a batch with an unreadable record. */
-    private boolean applyBatches(Connection connection, List<Horizon> horizons) throws SQLException, IOException {
-        reader.readBatches(connection, horizons, new BitSet(), batch -> {
+    /** Applies {@code horizons}, the first ones of {@code prefix}. Returns false if it stopped before a batch with an unreadable record. */
+    private boolean applyBatches(Connection connection, JournalPrefix prefix, List<Horizon> horizons)
+            throws SQLException, IOException {
+        reader.continuePrefix(connection, prefix, horizons.size() - 1, batch -> {
             cancellationCheck.run();
             if (batch.unreadableTables().isEmpty() && batch.horizon().getNumber() == horizon.getNumber() + 1) {
                 beginBatch(batch);

@@ -3,6 +3,7 @@ package dev.slicerelay.capture;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -62,22 +63,23 @@ public final class Horizons {
         });
     }
 
-    /** Appends a horizon if there are new records and the latest is older than {@code minimumInterval}. */
-    static Poll pollSource(Connection connection, String coveredSnapshot, Duration minimumInterval)
-            throws SQLException {
-        return Sql.queryFirstRow(
-                        connection,
-                        POLL,
-                        row -> new Poll(
-                                Outcome.valueOf(row.getString(1)),
-                                row.getLong(2),
-                                row.getLong(3),
-                                row.getLong(4),
-                                row.getLong(5),
-                                row.getString(6)),
-                        coveredSnapshot,
-                        minimumInterval.toMillis())
-                .orElseGet(() -> new Poll(Outcome.CATALOG_CHANGED, 0, 0, 0, 0, ""));
+    /**
+     * Adds a transaction that appends a horizon if there are new records and the latest is older than {@code minimumInterval}.
+     * It commits before the following statements, because other relays wait for it.
+     */
+    static void addPoll(StatementPipeline pipeline, String coveredSnapshot, Duration minimumInterval) {
+        pipeline.addStatements(POLL, coveredSnapshot, minimumInterval.toMillis());
+    }
+
+    static Poll readPoll(StatementPipeline pipeline) throws SQLException {
+        List<Poll> polls = pipeline.readRows(row -> new Poll(
+                Outcome.valueOf(row.getString(1)),
+                row.getLong(2),
+                row.getLong(3),
+                row.getLong(4),
+                row.getLong(5),
+                row.getString(6)));
+        return polls.isEmpty() ? new Poll(Outcome.CATALOG_CHANGED, 0, 0, 0, 0, "") : polls.getFirst();
     }
 
     /** Returns the snapshot of {@code connection}, unless its catalog differs from that of the latest horizon. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -78,6 +79,27 @@ final class JournalReader {
         }
     }
 
+    /** As {@link #readBatches}, for the first {@code batchCount} batches between the horizons of {@code prefix}. */
+    void continuePrefix(Connection connection, JournalPrefix prefix, int batchCount, BatchConsumer consumer)
+            throws SQLException, IOException {
+        Queue<JournalTuple> tuples = new ArrayDeque<>(prefix.tuples());
+        for (int index = 1; index <= Math.min(batchCount, prefix.batchCount()); index++) {
+            try (NetChange changes = new NetChange(schema, spillDirectory, MEMORY_LIMIT)) {
+                JournalBatch batch = new JournalBatch(prefix.horizons().get(index), changes, new BitSet());
+                DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
+                while (!tuples.isEmpty() && tuples.element().batchIndex() == index) {
+                    pipeline.addTuple(tuples.remove());
+                }
+                pipeline.finishBatch();
+                consumer.acceptBatch(batch);
+            }
+        }
+        if (prefix.batchCount() < batchCount) {
+            readBatches(
+                    connection, prefix.horizons().subList(prefix.batchCount(), batchCount + 1), new BitSet(), consumer);
+        }
+    }
+
     /** Rethrows the reader's own exception, whose type decides between a retry and a rebuild. */
     private static Group awaitGroup(Future<Group> group) throws SQLException, IOException {
         try {
@@ -100,7 +122,7 @@ final class JournalReader {
         private final Connection connection;
         private final List<Horizon> horizons;
         private final BitSet skippedTables;
-        private final JournalQuery.TupleStream tuples;
+        private final JournalStream tuples;
 
         /** The batches that are not consumed yet, in order. */
         private final Queue<JournalBatch> openBatches = new ConcurrentLinkedQueue<>();
@@ -112,7 +134,7 @@ final class JournalReader {
             this.connection = connection;
             this.horizons = horizons;
             this.skippedTables = skippedTables;
-            tuples = JournalQuery.queryTuples(connection, horizons);
+            tuples = new JournalStream(connection, horizons);
             nextTuple = tuples.readTuple();
         }
 

@@ -7,6 +7,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryScanner;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -14,11 +15,15 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +33,14 @@ import org.jspecify.annotations.Nullable;
  * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
  * leaves for each key at most the version before the batch (negative) and the version after it (positive).
  *
- * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by itself.
+ * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by
+ * itself, several at a time. Not thread-safe.
  */
 final class NetChange implements Closeable {
     private static final int PARTITION_BITS = 8;
     private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
     private static final int MAX_DEPTH = 3;
+    private static final int MAX_PENDING_PARTITION_COUNT = 8;
     private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
@@ -48,6 +55,8 @@ final class NetChange implements Closeable {
     private final List<TableBytes> deletedKeys = new ArrayList<>();
     private long memoryBytes;
 
+    private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
+
     NetChange(Schema schema, Path spillDirectory, long memoryLimit) {
         this(schema, spillDirectory, memoryLimit, 0);
     }
@@ -60,7 +69,7 @@ final class NetChange implements Closeable {
     }
 
     void addImage(int table, byte[] image, int count) throws IOException {
-        if (!partitions.isEmpty()) {
+        if (isSpilled()) {
             spillEntry(table, image, count);
             return;
         }
@@ -77,6 +86,35 @@ final class NetChange implements Closeable {
         }
     }
 
+    boolean isSpilled() {
+        return !partitions.isEmpty();
+    }
+
+    /** Encodes the images of {@code records} for {@link #addPartitionedImages}. Any thread may call it. */
+    Int2ObjectMap<SpillFile.EncodedEntries> partitionImages(List<RecordDecoder.ChangeRecord> records) {
+        Int2ObjectMap<SpillFile.EncodedEntries> entries = new Int2ObjectOpenHashMap<>();
+        Int2ObjectMap<RowReader> ownReaders = new Int2ObjectOpenHashMap<>();
+        for (RecordDecoder.ChangeRecord record : records) {
+            for (int count = -1; count <= 1; count += 2) {
+                byte[] image = count < 0 ? record.oldImage() : record.newImage();
+                if (image != null) {
+                    int partition = computePartition(
+                            schema.getTable(record.table()), wrapImage(ownReaders, record.table(), image));
+                    entries.computeIfAbsent(partition, (int _) -> new SpillFile.EncodedEntries())
+                            .addEntry(record.table(), image, count);
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** Adds a result of {@link #partitionImages}, which must be empty unless {@link #isSpilled}. */
+    void addPartitionedImages(Int2ObjectMap<SpillFile.EncodedEntries> entries) throws IOException {
+        for (Int2ObjectMap.Entry<SpillFile.EncodedEntries> entry : entries.int2ObjectEntrySet()) {
+            partitions.get(entry.getIntKey()).appendEntries(entry.getValue());
+        }
+    }
+
     /** Makes at most one call to {@code sink} for each key, and none for {@code skippedTables}. */
     void emitChanges(ChangeSink sink, BitSet skippedTables) throws IOException {
         reduceCounts();
@@ -90,14 +128,67 @@ final class NetChange implements Closeable {
                 sink.deleteRow(key.table, key.bytes);
             }
         }
-        for (SpillFile partition : partitions) {
-            try (NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1)) {
-                reduced.counts.ensureCapacity(
-                        (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
-                partition.replayEntries(reduced);
-                partition.close();
-                reduced.emitChanges(sink, skippedTables);
+        emitPartitions(sink, skippedTables);
+    }
+
+    /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
+    private void emitPartitions(ChangeSink sink, BitSet skippedTables) throws IOException {
+        Queue<PendingPartition> pending = new ArrayDeque<>();
+        try {
+            for (SpillFile partition : partitions) {
+                long byteCount = partition.getByteCount() + partition.getEntryCount() * ENTRY_OVERHEAD_BYTES;
+                while (pending.size() == MAX_PENDING_PARTITION_COUNT
+                        || (!pending.isEmpty()
+                                && pending.stream()
+                                                        .mapToLong(PendingPartition::byteCount)
+                                                        .sum()
+                                                + byteCount
+                                        > memoryLimit)) {
+                    emitPartition(pending.remove(), sink, skippedTables);
+                }
+                pending.add(new PendingPartition(
+                        CompletableFuture.supplyAsync(() -> reducePartition(partition), Thread::startVirtualThread),
+                        byteCount));
             }
+            while (!pending.isEmpty()) {
+                emitPartition(pending.remove(), sink, skippedTables);
+            }
+        } finally {
+            for (PendingPartition abandoned : pending) {
+                if (abandoned.reduced().handle((_, failure) -> failure == null).join()) {
+                    abandoned.reduced().join().close();
+                }
+            }
+        }
+    }
+
+    private static void emitPartition(PendingPartition partition, ChangeSink sink, BitSet skippedTables)
+            throws IOException {
+        try (NetChange reduced = partition.reduced().join()) {
+            reduced.emitChanges(sink, skippedTables);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e;
+        }
+    }
+
+    private NetChange reducePartition(SpillFile partition) {
+        NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1);
+        try (partition) {
+            reduced.counts.ensureCapacity(
+                    (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
+            partition.replayEntries(reduced);
+            reduced.reduceCounts();
+            return reduced;
+        } catch (IOException e) {
+            try {
+                reduced.close();
+            } catch (IOException closeFailure) {
+                e.addSuppressed(closeFailure);
+            }
+            throw new CompletionException(e);
         }
     }
 
@@ -135,7 +226,7 @@ final class NetChange implements Closeable {
 
     private void spillEntry(int table, byte[] image, int count) throws IOException {
         partitions
-                .get(computePartition(schema.getTable(table), wrapImage(table, image)))
+                .get(computePartition(schema.getTable(table), wrapImage(readers, table, image)))
                 .appendEntry(table, image, count);
     }
 
@@ -150,11 +241,12 @@ final class NetChange implements Closeable {
 
     private TableBytes extractKey(TableBytes row) {
         return new TableBytes(
-                row.table, RowWriter.encodeKey(schema.getTable(row.table), wrapImage(row.table, row.bytes)));
+                row.table, RowWriter.encodeKey(schema.getTable(row.table), wrapImage(readers, row.table, row.bytes)));
     }
 
-    private Row wrapImage(int table, byte[] image) {
-        return readers.computeIfAbsent(
+    private Row wrapImage(Int2ObjectMap<RowReader> readersByTable, int table, byte[] image) {
+        return readersByTable
+                .computeIfAbsent(
                         table,
                         (int index) -> new RowReader(schema.getTable(index).columns()))
                 .wrap(image);

@@ -20,6 +20,18 @@ final class SpillFile implements Closeable {
     private ByteWriter block = new ByteWriter();
     private final IntArrayList blockLengths = new IntArrayList();
     private long entryCount;
+    private long byteCount;
+
+    /** Entries that one thread encodes, and another appends. */
+    static final class EncodedEntries {
+        private final ByteWriter output = new ByteWriter();
+        private int entryCount;
+
+        void addEntry(int table, byte[] image, int count) {
+            writeEntry(output, table, image, count);
+            entryCount++;
+        }
+    }
 
     SpillFile(Path directory) throws IOException {
         channel = FileOperations.openTemporaryFile(Files.createDirectories(directory), "batch", ".spill");
@@ -29,10 +41,28 @@ final class SpillFile implements Closeable {
         return entryCount;
     }
 
+    /** Returns the size of the entries, without those of the last block. */
+    long getByteCount() {
+        return byteCount;
+    }
+
     void appendEntry(int table, byte[] image, int count) throws IOException {
-        block.writeFixedLong((long) count << Integer.SIZE | table);
-        block.writeBytes(image);
-        entryCount++;
+        writeEntry(block, table, image, count);
+        finishEntries(1);
+    }
+
+    void appendEntries(EncodedEntries entries) throws IOException {
+        block.writeRaw(entries.output.getArray(), 0, entries.output.size());
+        finishEntries(entries.entryCount);
+    }
+
+    private static void writeEntry(ByteWriter output, int table, byte[] image, int count) {
+        output.writeFixedLong((long) count << Integer.SIZE | table);
+        output.writeBytes(image);
+    }
+
+    private void finishEntries(int addedCount) throws IOException {
+        entryCount += addedCount;
         if (block.size() >= BLOCK_BYTES) {
             writeBlock();
         }
@@ -41,6 +71,7 @@ final class SpillFile implements Closeable {
     private void writeBlock() throws IOException {
         Channels.newOutputStream(channel).write(block.getArray(), 0, block.size());
         blockLengths.add(block.size());
+        byteCount += block.size();
         // A buffer that one large image has grown is not retained.
         block = block.size() > 2 * BLOCK_BYTES ? new ByteWriter() : block;
         block.clear();

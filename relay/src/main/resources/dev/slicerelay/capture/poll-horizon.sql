@@ -2,6 +2,7 @@
 -- its own snapshot, so the snapshots of consecutive horizons are ordered.
 -- A missing marker stands for lost records, and the read of the new horizon's batch then finds the gap.
 -- Parameters: a snapshot that the latest horizon is known to cover, and the minimum milliseconds between horizons.
+BEGIN;
 WITH latest AS MATERIALIZED (
     SELECT h.number, h.epoch, h.catalog_state, i.history_accepted_at, CASE
         WHEN pg_current_snapshot()::text = ? THEN 'CURRENT'
@@ -22,4 +23,5 @@ WITH latest AS MATERIALIZED (
 SELECT CASE WHEN outcome = 'APPENDED' AND NOT EXISTS (TABLE appended) THEN 'DEFERRED' ELSE outcome END,
     number, number + (outcome = 'APPENDED')::integer, epoch,
     slicerelay.to_micros(history_accepted_at), pg_current_snapshot()::text
-FROM latest
+FROM latest;
+COMMIT

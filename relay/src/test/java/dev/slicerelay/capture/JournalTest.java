@@ -9,6 +9,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import dev.slicerelay.testkit.TcpProxy;
@@ -26,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Horizons, their retention and the status that they give. */
 class JournalTest {
@@ -126,17 +129,63 @@ class JournalTest {
     @Test
     void readsBatchesAtTheLimitsOfThePreparedQuery() {
         database.execute("ALTER TABLE item ADD payload text");
-        int tupleCount = JournalQuery.MAX_BUFFERED_TUPLE_COUNT;
+        int tupleCount = JournalPrefix.MAX_TUPLE_COUNT;
         try (TestFeed feed = TestFeed.start(database)) {
             for (String statement : List.of(
                     "INSERT INTO item SELECT -generate_series(1, " + tupleCount + ")",
                     "UPDATE item SET version = 1",
                     "UPDATE item SET version = 2; INSERT INTO item VALUES (2)",
-                    "UPDATE item SET payload = repeat('é', " + JournalQuery.MAX_BUFFERED_BYTES / 3
-                            + ") WHERE id > 0")) {
+                    "UPDATE item SET payload = repeat('é', " + JournalPrefix.MAX_BYTES / 3 + ") WHERE id > 0")) {
                 database.execute(statement);
                 feed.assertCopies();
             }
+        }
+    }
+
+    @Test
+    void appendsAndReadsHorizonInOneRoundTrip() throws SQLException {
+        try (TcpProxy proxy = TcpProxy.start(PostgresServer.getShared().getPort());
+                Source source = Source.open(proxy.routeDatabase(database).jdbcUrl());
+                Connection connection = source.openConnection()) {
+            long horizon = Horizons.appendHorizon(source).horizon();
+            proxy.setDelay(Duration.ofMillis(20));
+            long startCount = proxy.getRoundTripCount();
+            // The driver prepares a statement on the server at its fifth execution.
+            int pollCount = 20;
+            for (int version = 1; version <= pollCount; version++) {
+                database.execute("UPDATE item SET version = " + version);
+                try (StatementPipeline pipeline = new StatementPipeline(connection)) {
+                    Horizons.addPoll(pipeline, "", Duration.ZERO);
+                    JournalPrefix.addStatements(pipeline, horizon++);
+                    assertThat(Horizons.readPoll(pipeline).latestHorizon()).isEqualTo(horizon);
+                    JournalPrefix prefix = JournalPrefix.readResults(pipeline);
+                    assertThat(prefix.batchCount()).isOne();
+                    assertThat(prefix.tuples()).hasSize(1);
+                }
+            }
+            assertThat(proxy.getRoundTripCount() - startCount).isLessThan(pollCount * 3 / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DELETE FROM slicerelay.horizon; SELECT slicerelay.mark_segment(0)"})
+    void prefixHasNoBatchThatIsTruncatedDuringItsRead(String pruning) throws Exception {
+        try (Source source = Source.open(database.jdbcUrl());
+                Connection reader = source.openConnection();
+                ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection truncator = source.openConnection()) {
+            long horizon = Horizons.appendHorizon(source).horizon();
+            database.execute("UPDATE item SET version = 1");
+            Horizons.appendHorizon(source);
+            Sql.executeScript(truncator, "BEGIN; TRUNCATE slicerelay.journal_0;" + pruning);
+            Future<JournalPrefix> prefix = executor.submit(() -> JournalPrefix.queryPrefix(reader, horizon));
+            TestFeed.waitUntil(() -> database.queryLong(
+                            "SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'slicerelay.journal_0'::regclass")
+                    > 0);
+            Sql.executeScript(truncator, "COMMIT");
+
+            assertThat(prefix.get().horizons()).isEmpty();
+            assertThat(prefix.get().batchCount()).isZero();
         }
     }
 

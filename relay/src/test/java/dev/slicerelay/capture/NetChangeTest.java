@@ -69,7 +69,14 @@ class NetChangeTest {
         Collections.shuffle(images, random);
         try (NetChange change = new NetChange(SCHEMA, directory, memoryLimit)) {
             for (Map.Entry<byte[], Integer> image : images) {
-                change.addImage(0, image.getKey(), image.getValue());
+                if (change.isSpilled() && random.nextBoolean()) {
+                    change.addPartitionedImages(change.partitionImages(List.of(
+                            image.getValue() < 0
+                                    ? new RecordDecoder.ChangeRecord(0, image.getKey(), null)
+                                    : new RecordDecoder.ChangeRecord(0, null, image.getKey()))));
+                } else {
+                    change.addImage(0, image.getKey(), image.getValue());
+                }
             }
             change.emitChanges(sink, new BitSet());
         }

@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -28,6 +29,7 @@ public final class TcpProxy implements AutoCloseable {
     private final Set<ProxiedConnection> connections = ConcurrentHashMap.newKeySet();
     private final AtomicLong downstreamByteCount = new AtomicLong();
 
+    private final AtomicLong roundTripCount = new AtomicLong();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile List<Integer> targetPorts;
     private volatile long blackholeThreshold = Long.MAX_VALUE;
@@ -76,9 +78,9 @@ public final class TcpProxy implements AutoCloseable {
         targetPorts = ports;
     }
 
-    /** Returns the number of connections made so far. */
-    public int getConnectionCount() {
-        return connectionCount.get();
+    /** Returns how often a client has sent data after it received some. Only a delay keeps a long request from counting twice. */
+    public long getRoundTripCount() {
+        return roundTripCount.get();
     }
 
     /** Returns the number of bytes forwarded from the target to clients. */
@@ -180,8 +182,12 @@ public final class TcpProxy implements AutoCloseable {
             List<Integer> ports = targetPorts;
             int targetPort = ports.get(connectionCount.getAndIncrement() % ports.size());
             target.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort));
-            startDirection(client, target, _ -> {});
-            startDirection(target, client, downstreamByteCount::addAndGet);
+            AtomicBoolean hasReply = new AtomicBoolean();
+            startDirection(client, target, _ -> roundTripCount.addAndGet(hasReply.getAndSet(false) ? 1 : 0));
+            startDirection(target, client, byteCount -> {
+                hasReply.set(true);
+                downstreamByteCount.addAndGet(byteCount);
+            });
         }
 
         private void startDirection(Socket from, Socket to, LongConsumer onBytesSent) throws IOException {
