@@ -53,6 +53,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Making the SQLite office fast](office-speed.md)
 - [Large deliveries at SQLite offices](large-deliveries.md)
 - [What remains in a gaining office](gainer-profile.md)
+- [Apply strategies, turns, and an office's other costs](apply-strategies.md)
+- [Offices in use: local writes and restarts without audits](offices-in-use.md)
 - [The page size of a SQLite office](page-size.md)
 - [Making the PostgreSQL office fast](postgres-office.md)
 - [Class data sharing for offices and commands](jvm-start-up.md)

@@ -1,5 +1,7 @@
 # Applying a delivery as it arrives, or spooling it first
 
+[apply-strategies.md](apply-strategies.md) later restricts streaming at SQLite offices to large catch-ups.
+
 ## Problem
 
 An office first spooled a whole delivery and then applied it. On 10 Mbit/s a 5 MB reassignment takes 4 s to arrive and about 2 s to apply, and the two times added up.

@@ -28,7 +28,7 @@ With C1, an office's first handshake costs 155–195 ms, and later ones 12–29 
 
 ChaCha20-Poly1305. It costs an office about 10 ms for each MiB instead of 33, and a relay 1.4 ms instead of 0.8. Enabling C2, even for the cipher alone, costs 10 to 23 MiB for each office and more CPU than it saves over the first tens of MiB.
 
-A native TLS provider should bring the office close to the relay's cost, at the price of another native library for each platform. [gainer-profile.md](gainer-profile.md) measures two.
+A native TLS provider should bring the office close to the relay's cost, at the price of another native library for each platform. [gainer-profile.md](gainer-profile.md) measures two, and [apply-strategies.md](apply-strategies.md) adopts one.
 
 ## What failed
 

@@ -209,7 +209,7 @@ final class Auditor {
                 && budget.tryReserve(report.auditRequested(), report.rowCount());
     }
 
-    private static long computeIntervalNanos(Duration minInterval, OfficeReport report, int backoffCount) {
+    static long computeIntervalNanos(Duration minInterval, OfficeReport report, int backoffCount) {
         long routineNanos = report.rowCount() * ROUTINE_INTERVAL_NANOS_PER_ROW;
         if (!report.auditRequested()) {
             return Math.max(minInterval.toNanos(), routineNanos);

@@ -26,6 +26,8 @@ public final class BoundSchema {
     private final int[] cycleStarts;
 
     private final ForeignKeyBinder.BoundKeys keys;
+    private final boolean hasTriggersOrRules;
+    private final boolean hasLocalForeignKeys;
 
     /** {@code validatedLater} selects the foreign keys that are added, with validation, before the commit. */
     public BoundSchema(
@@ -49,6 +51,20 @@ public final class BoundSchema {
         keys = new ForeignKeyBinder(schema, codec, catalog, tables).bindForeignKeys(validatedLater);
         cycleStarts = ForeignKeyCycles.findCycleStarts(schema);
         ForeignKeyCycles.requireDeferrableCycles(keys.replicatedKeys());
+        hasTriggersOrRules =
+                tables.stream().map(BoundTable::getLocal).anyMatch(table -> table.hasTriggers() || table.hasRules());
+        hasLocalForeignKeys = tables.stream()
+                .anyMatch(table -> table.getParentLinks().stream().anyMatch(link -> link.reference() == null)
+                        || table.getChildLinks().stream().anyMatch(link -> link.reference() == null));
+    }
+
+    public boolean hasTriggersOrRules() {
+        return hasTriggersOrRules;
+    }
+
+    /** Returns whether a replicated table is at either end of a foreign key that the source does not have. */
+    public boolean hasLocalForeignKeys() {
+        return hasLocalForeignKeys;
     }
 
     public Schema getSchema() {

@@ -50,6 +50,7 @@ public final class ChangeApplier {
 
     private final SqlSession.SqlAction indexNewTables;
     private @Nullable BulkLoad bulkLoad;
+    private boolean trustsForeignKeys;
     /** The cycle whose inserts and updates are arriving, or -1. */
     private int openCycle = -1;
 
@@ -76,9 +77,7 @@ public final class ChangeApplier {
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
-        if (schema.getTables().stream()
-                .anyMatch(table ->
-                        table.getLocal().hasTriggers() || table.getLocal().hasRules())) {
+        if (schema.hasTriggersOrRules()) {
             dialect.getRowStatements().guardReplicatedValues(schema.getTables());
         }
     }
@@ -93,6 +92,11 @@ public final class ChangeApplier {
         if (attempt.strategy() instanceof ApplyStrategy.Bulk) {
             bulkLoad = new BulkLoad(dialect, schema, chunks, expectedRowCount, storedRowCount);
         }
+        // A write to a local table can leave an orphan that no audit looks for, and whose repair would hide a new one.
+        trustsForeignKeys = attempt.trustsForeignKeys()
+                && !(storedRowCount > 0
+                        && schema.hasLocalForeignKeys()
+                        && dialect.getTransactions().canMaskViolations());
         long firstRow = 0;
         for (Message.Chunk chunk : chunks) {
             applyChunk(chunk, firstRow);
@@ -142,7 +146,7 @@ public final class ChangeApplier {
     private boolean isDirect(BoundTable table, Message.Chunk chunk) {
         BitSet changedColumns = chunk.changedColumns();
         return attempt.strategy() instanceof ApplyStrategy.Direct
-                && (attempt.trustsForeignKeys() || (changedColumns != null && !table.hasLinkedColumn(changedColumns)));
+                && (trustsForeignKeys || (changedColumns != null && !table.hasLinkedColumn(changedColumns)));
     }
 
     void recordUniqueValues(int tableIndex, List<Change> changes, UniqueValues values) throws SQLException {

@@ -30,6 +30,9 @@ final class NumericBlobMonitor {
     /** An empty key means that the column has no BLOB. A column without an entry must be scanned. */
     private final Map<ColumnName, List<@Nullable Object>> blobKeys = new HashMap<>();
 
+    /** A schema none of whose columns has a BLOB, or null. */
+    private @Nullable Schema blobFreeSchema;
+
     private record ColumnName(String table, Column column) {}
 
     NumericBlobMonitor(SqlSession session) {
@@ -42,6 +45,7 @@ final class NumericBlobMonitor {
             Column column = table.columns().get(index);
             if (column.kind() == ValueKind.AMOUNT && hasBlob(rows, index)) {
                 blobKeys.remove(new ColumnName(table.getDisplayName(), column), List.of());
+                blobFreeSchema = null;
             }
         }
     }
@@ -55,6 +59,9 @@ final class NumericBlobMonitor {
     }
 
     List<Warning> listWarnings(Schema schema) throws SQLException {
+        if (schema.equals(blobFreeSchema)) {
+            return List.of();
+        }
         Set<ColumnName> amountColumns = new HashSet<>();
         List<String> blobColumns = new ArrayList<>();
         for (Table table : schema.tables()) {
@@ -69,6 +76,7 @@ final class NumericBlobMonitor {
             }
         }
         blobKeys.keySet().retainAll(amountColumns);
+        blobFreeSchema = blobColumns.isEmpty() ? schema : null;
         return blobColumns.isEmpty() ? List.of() : List.of(Warning.forNumericBlobs(blobColumns));
     }
 

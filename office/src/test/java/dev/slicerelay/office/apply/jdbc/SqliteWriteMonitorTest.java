@@ -99,6 +99,17 @@ class SqliteWriteMonitorTest {
     }
 
     @Test
+    void localOrphanDoesNotHideADeliveredOne() throws SQLException {
+        office.executeSql(
+                "CREATE TABLE note (product_id REFERENCES product DEFERRABLE INITIALLY DEFERRED)",
+                "INSERT INTO note VALUES (901)");
+
+        office.deliverChanges("+product|900|a|Apple|77", "+product|901|b|Bean|null");
+
+        assertThat(office.listExceptions()).containsExactly("HELD product|900");
+    }
+
+    @Test
     void restartsWithoutAnAudit() throws SQLException {
         for (int round = 0; round < 4; round++) {
             office.deliverChanges("~product|1|1|Bean " + round + "|null");
