@@ -32,7 +32,7 @@ final class ChecksumClient implements AutoCloseable {
                 .map(table -> "the key checksum of " + table.getKey() + " is " + database.getChecksum(table.getKey())
                         + ", expected " + table.getValue())
                 .toList();
-        return new SliceOracle.SliceComparison(database.getReport().rowCount(), differences);
+        return new SliceOracle.SliceComparison(database.getRowCount(), differences);
     }
 
     @Override

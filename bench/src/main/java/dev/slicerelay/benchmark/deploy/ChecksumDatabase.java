@@ -22,6 +22,9 @@ final class ChecksumDatabase implements OfficeDatabase {
     private static final long MODULUS = 1_000_000_007;
     private static final long OFFSET = 123_456_789;
 
+    /** This database cannot answer an audit. A relay starts one after a millisecond for each reported row. */
+    private static final long REPORTED_ROW_COUNT = 1_000_000_000;
+
     /** The hash of a key, as {@link #addChunk} computes it. */
     static final String KEY_HASH_SQL = "(id + " + OFFSET + ") * (id + " + OFFSET + ") % " + MODULUS;
 
@@ -42,13 +45,17 @@ final class ChecksumDatabase implements OfficeDatabase {
         return copy;
     }
 
+    long getRowCount() {
+        return rowCount;
+    }
+
     long getChecksum(String table) {
         return checksums.getOrDefault(table, 0L);
     }
 
     @Override
     public OfficeReport getReport() {
-        return new OfficeReport(position, rowCount, 0, 0, 0, List.of(), false, "");
+        return new OfficeReport(position, REPORTED_ROW_COUNT, 0, 0, 0, List.of(), false, "");
     }
 
     @Override
