@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.testkit.ChildProcess;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,6 +53,11 @@ class EmbeddingExampleTest {
 
         ChildProcess example = ChildProcess.start(command, output, "KILL");
         try {
+            Polling.waitUntil(
+                    "the first load",
+                    ClusterFixture.TIMEOUT,
+                    () -> !example.isAlive() || FileTrees.readText(output).contains("Applied"));
+            assertThat(example.isAlive()).as(FileTrees.readText(output)).isTrue();
             cluster.runCommand("wait", "--office", "2").requireSuccess();
             fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
             cluster.runCommand("wait", "--office", "2").requireSuccess();

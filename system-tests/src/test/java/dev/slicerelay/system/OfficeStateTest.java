@@ -236,10 +236,15 @@ final class OfficeStateTest {
         return result.stdout();
     }
 
+    /** The command prints no state while the relay is not ready, as during a large batch. */
     private String explainCustomer(String key) {
-        return fixture.readJson("explain", "--office", "1", "--table", "customer", "--key", key)
-                .path("state")
-                .asText();
+        return await().atMost(ClusterFixture.TIMEOUT)
+                .dontCatchUncaughtExceptions()
+                .until(
+                        () -> fixture.readJson("explain", "--office", "1", "--table", "customer", "--key", key)
+                                .path("state")
+                                .asText(),
+                        state -> !state.isEmpty());
     }
 
     private JsonNode waitForState(String officeId, String expectedState) {
