@@ -16,7 +16,15 @@ final class RemovedValueEraser {
 
     private RemovedValueEraser() {}
 
-    static void eraseValues(SqlSession session) throws SQLException {
+    /** {@code session} must not checkpoint automatically. */
+    static void eraseValues(SqlSession session, WriteLock lock) throws SQLException {
+        lock.runWithoutCheckpoints(() -> rewriteDatabase(session));
+        if (session.queryLong("PRAGMA wal_checkpoint(TRUNCATE)") != 0) {
+            throw new SQLException("a transaction of another connection still uses the WAL");
+        }
+    }
+
+    private static void rewriteDatabase(SqlSession session) throws SQLException {
         session.executeSql("BEGIN IMMEDIATE");
         if (session.hasRows("SELECT 1 FROM sqlite_schema WHERE name = 'sqlite_stat4'")) {
             session.executeSql("DELETE FROM sqlite_stat4");
@@ -33,9 +41,6 @@ final class RemovedValueEraser {
                     queryNames(session, "SELECT name FROM sqlite_schema WHERE name GLOB '" + INDEX_PREFIX + "*'")) {
                 session.executeSql("DROP INDEX " + SqlText.quoteName(index));
             }
-        }
-        if (session.queryLong("PRAGMA wal_checkpoint(TRUNCATE)") != 0) {
-            throw new SQLException("a transaction of another connection still uses the WAL");
         }
     }
 

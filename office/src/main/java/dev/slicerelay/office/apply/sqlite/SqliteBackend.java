@@ -39,6 +39,7 @@ public final class SqliteBackend implements Backend {
     private final Path file;
     private final FileChannel lockChannel;
     private @Nullable FileIdentity writtenFile;
+    private @Nullable SqliteDialect writer;
 
     public SqliteBackend(Path path) {
         try {
@@ -110,7 +111,8 @@ public final class SqliteBackend implements Backend {
                 "PRAGMA journal_size_limit = " + WalCheckpointer.RETAINED_BYTES,
                 "PRAGMA cache_size = -" + WRITER_CACHE_KIB);
         writtenFile = FileIdentity.readIdentity(file);
-        return new SqliteDialect(session, surrogates, file);
+        writer = new SqliteDialect(session, surrogates, file);
+        return writer;
     }
 
     private SqlSession openSession(String parameters, String... setupStatements) throws SQLException {
@@ -147,8 +149,9 @@ public final class SqliteBackend implements Backend {
 
     @Override
     public void eraseRemovedValues() throws SQLException {
-        try (SqlSession session = openSession("", "PRAGMA fullfsync = ON")) {
-            RemovedValueEraser.eraseValues(session);
+        try (SqlSession session = openSession("", "PRAGMA fullfsync = ON", "PRAGMA wal_autocheckpoint = 0")) {
+            RemovedValueEraser.eraseValues(
+                    session, requireNonNull(writer).getLog().writeLock());
         }
     }
 

@@ -37,6 +37,10 @@ final class WriteAheadLog {
         return files;
     }
 
+    WriteLock writeLock() {
+        return writeLock;
+    }
+
     WalCheckpointer checkpointer() {
         return checkpointer;
     }

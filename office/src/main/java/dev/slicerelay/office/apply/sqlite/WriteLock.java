@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteLock {
     private static final long RETRY_INTERVAL_MILLIS = 2;
+    private static final String LOCKED_MESSAGE = "database is locked by the checkpoint of another process";
 
     private final SqlSession session;
     private final WalIndexFile walIndex;
@@ -34,23 +35,35 @@ final class WriteLock {
                 waitedMillis < SqliteSessions.BUSY_TIMEOUT_MILLIS;
                 waitedMillis += RETRY_INTERVAL_MILLIS) {
             session.executeUpdate("BEGIN IMMEDIATE");
-            if (tryProtectRestart()) {
+            if (!walIndex.isRestartPossible() || tryLockCheckpoints()) {
                 return;
             }
             // The other checkpoint may be waiting for the write lock.
             session.executeUpdate("ROLLBACK");
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
         }
-        throw new SQLException("database is locked by the checkpoint of another process");
+        throw new SQLException(LOCKED_MESSAGE);
     }
 
-    private boolean tryProtectRestart() throws SQLException {
-        try {
-            if (!walIndex.isRestartPossible()) {
-                return true;
+    /** Runs {@code writes}, which any connection of this process may commit, under the checkpoint lock. */
+    void runWithoutCheckpoints(SqlSession.SqlAction writes) throws SQLException {
+        for (long waitedMillis = 0; !tryLockCheckpoints(); waitedMillis += RETRY_INTERVAL_MILLIS) {
+            if (waitedMillis >= SqliteSessions.BUSY_TIMEOUT_MILLIS) {
+                throw new SQLException(LOCKED_MESSAGE);
             }
-            // The lock belongs to the process, so the end of our own checkpoint would release it.
-            checkpointer.awaitPass();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
+        }
+        try {
+            writes.run();
+        } finally {
+            endTransaction();
+        }
+    }
+
+    private boolean tryLockCheckpoints() throws SQLException {
+        // The lock belongs to the process, so the end of our own checkpoint would release it.
+        checkpointer.awaitPass();
+        try {
             checkpointLock = walIndex.tryLockCheckpoints();
             return checkpointLock != null;
         } catch (IOException e) {

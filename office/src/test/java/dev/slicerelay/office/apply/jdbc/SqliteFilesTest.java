@@ -83,6 +83,7 @@ class SqliteFilesTest {
         Process application = startApplication("checkpoint");
         try {
             assertThatThrownBy(() -> office.deliverChanges("+kind|2|Nuts|null")).hasMessageContaining("locked");
+            assertThatThrownBy(office.getDatabase()::eraseRemovedValues).hasMessageContaining("locked");
             assertThat(readWalHeader()).isEqualTo(header);
         } finally {
             application.destroyForcibly().waitFor();
