@@ -76,7 +76,7 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
         insertedRowCount += rows.size();
-        return executeUpdate(getWrite(table, Operation.INSERT, List.of()), rows);
+        return executeWrite(table, Operation.INSERT, getWrite(table, Operation.INSERT, List.of()), rows);
     }
 
     @Override
@@ -101,7 +101,7 @@ final class PostgresRowStatements implements RowStatements {
         ArrayStatement update = getWrite(table, Operation.UPDATE, columns);
         List<Lookup.Match> identities = listIdentities(table, columns);
         if (identities.isEmpty()) {
-            return executeUpdate(update, rows);
+            return executeWrite(table, Operation.UPDATE, update, rows);
         }
         int rowCount = 0;
         for (int index = 0; index < rows.size(); index++) {
@@ -113,7 +113,7 @@ final class PostgresRowStatements implements RowStatements {
                                 identity.localColumn().identitySequence(),
                                 codec.encodeMatch(identity, row));
             }
-            rowCount += executeUpdate(update, new RowBatch(1, _ -> row));
+            rowCount += executeWrite(table, Operation.UPDATE, update, new RowBatch(1, _ -> row));
         }
         return rowCount;
     }
@@ -145,7 +145,7 @@ final class PostgresRowStatements implements RowStatements {
 
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
-        return executeUpdate(getWrite(table, Operation.DELETE, List.of()), keys);
+        return executeWrite(table, Operation.DELETE, getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
@@ -153,7 +153,7 @@ final class PostgresRowStatements implements RowStatements {
     public void probeRefusals(
             BoundTable table, Operation operation, List<Integer> columns, RowBatch rows, RefusalConsumer consumer)
             throws SQLException {
-        if (!listIdentities(table, columns).isEmpty()) {
+        if (table.getLocal().hasRules() || !listIdentities(table, columns).isEmpty()) {
             return;
         }
         ArrayStatement write = getWrite(table, operation, columns);
@@ -178,7 +178,9 @@ final class PostgresRowStatements implements RowStatements {
     public int insertWithLocalValues(BoundTable table, Map<String, String> expressionsByColumn, RowBatch rows)
             throws SQLException {
         insertedRowCount += rows.size();
-        return executeUpdate(
+        return executeWrite(
+                table,
+                Operation.INSERT,
                 ArrayStatement.createSelection(
                         "INSERT INTO " + table.getSqlName()
                                 + RowStatements.formatInsertLists(
@@ -259,6 +261,14 @@ final class PostgresRowStatements implements RowStatements {
 
     private CopyManager getCopyManager() throws SQLException {
         return dialect.getSession().getConnection().unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    private int executeWrite(BoundTable table, Operation operation, ArrayStatement write, RowBatch rows)
+            throws SQLException {
+        int[] rowCount = new int[1];
+        PostgresTriggerGuard.runWrite(
+                dialect.getSession(), table, operation, () -> rowCount[0] = executeUpdate(write, rows));
+        return rowCount[0];
     }
 
     private int executeUpdate(ArrayStatement definition, RowBatch rows) throws SQLException {

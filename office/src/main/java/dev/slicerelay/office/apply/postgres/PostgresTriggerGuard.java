@@ -6,11 +6,12 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.List;
 
 /**
- * Triggers that discard what the statements of local triggers write to replicated columns in the office's session. A guard
+ * Triggers that discard what the statements of local triggers and rules write to replicated columns in the office's session. A guard
  * stays when it is no longer needed, because DROP TRIGGER would block readers.
  */
 final class PostgresTriggerGuard {
@@ -19,7 +20,11 @@ final class PostgresTriggerGuard {
 
     /** It cannot test slicerelay.applying, which the first write of a local transaction sets too. */
     private static final String CONDITION =
-            " WHEN (pg_trigger_depth() > 0 AND current_setting('slicerelay.guarding', true) = 'on')";
+            " WHEN ((pg_trigger_depth() > 0 OR current_setting('slicerelay.write', true) <> '')"
+                    + " AND current_setting('slicerelay.guarding', true) = 'on')";
+
+    private static final String ANNOUNCE_WRITE =
+            "SELECT set_config('slicerelay.write', ? || ' ' || ?::regclass::oid, true)";
 
     private record Guard(BoundTable table, String triggerName) {}
 
@@ -42,6 +47,18 @@ final class PostgresTriggerGuard {
                     + " BEFORE INSERT OR UPDATE OR DELETE ON " + table + " FOR EACH ROW" + action);
             session.executeSql("CREATE OR REPLACE TRIGGER _slicerelay_truncate BEFORE TRUNCATE ON " + table + action);
         }
+    }
+
+    /** Runs {@code write}. A rule's statements have its trigger depth, so the guards are told which rows are its own. */
+    static void runWrite(SqlSession session, BoundTable table, Operation operation, SqlSession.SqlAction write)
+            throws SQLException {
+        if (!table.getLocal().hasRules()) {
+            write.run();
+            return;
+        }
+        session.hasRows(ANNOUNCE_WRITE, operation.name(), table.getSqlName());
+        write.run();
+        session.executeSql("SET LOCAL slicerelay.write = ''");
     }
 
     private static String formatFunctionName(BoundTable table) {

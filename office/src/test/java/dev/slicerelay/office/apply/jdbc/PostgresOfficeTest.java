@@ -127,6 +127,25 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void discardsWhatLocalRulesWriteToReplicatedColumns() throws SQLException {
+        office.deliverChanges("+kind|1|Fruit|null", "+kind|2|Nuts|null", "+product|1|a|Apple|1");
+        office.executeSql(
+                "ALTER TABLE kind ADD arrivals integer DEFAULT 0",
+                "CREATE RULE counted AS ON INSERT TO product DO ALSO UPDATE kind SET name = 'changed', arrivals = arrivals + 1 WHERE id = new.kind_id",
+                "CREATE RULE renamed AS ON INSERT TO product DO ALSO UPDATE product SET name = 'changed'",
+                "CREATE RULE removed AS ON UPDATE TO product DO ALSO DELETE FROM kind WHERE id = 2",
+                "CREATE RULE archived AS ON DELETE TO product DO ALSO INSERT INTO kind VALUES (old.id + 10, old.name)");
+
+        office.deliverChanges("+product|2|b|Banana|1");
+        office.deliverChanges("+product|3|c|Cherry|1", "~product|2|b|Berry|1", "-product|1");
+
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.queryRows("SELECT name, arrivals FROM kind ORDER BY id"))
+                .containsExactly("Fruit|2", "Nuts|0");
+        assertThat(office.queryRows("SELECT name FROM product ORDER BY id")).containsExactly("Berry", "Cherry");
+    }
+
+    @Test
     void appliesLocalRuleToLargeChunk() throws SQLException {
         office.deliverChanges();
         office.deliverChanges();
