@@ -41,6 +41,7 @@ public final class Installer {
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
             long[] tableIds = compilation.getRelationIds();
             SourceSchema.transferSchema(connection, tableIds, LOCK_RETRY_TIMEOUT);
+            SourceSchema.retireSharedFunctions(connection, tableIds, LOCK_RETRY_TIMEOUT);
             triggers.createTriggers(Triggers.findUncapturedTables(connection, tableIds));
             Sql.executeUpdate(
                     connection,
@@ -49,6 +50,7 @@ public final class Installer {
                     compilation.bindings(),
                     compilation.definition().id());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
+            SourceSchema.disableRetiredFunctions(connection, LOCK_RETRY_TIMEOUT);
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
             triggers.normalizeTriggers();
             return compilation.definition();

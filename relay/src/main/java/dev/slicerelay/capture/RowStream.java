@@ -6,12 +6,9 @@ import dev.slicerelay.model.CopyText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UnreadableRows;
-import dev.slicerelay.source.Sql;
+import dev.slicerelay.rules.VirtualColumns;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,8 +18,6 @@ import org.postgresql.copy.CopyOut;
 
 /** Reads rows of a source table as images. A row whose virtual column fails becomes one of {@link UnreadableRows}. */
 final class RowStream {
-    private static final String READ_VIRTUAL_COLUMNS = Sql.getResource(RowStream.class, "read-virtual-columns.sql");
-    private static final String BUILD_FAILURE_TEST = Sql.getResource(RowStream.class, "build-failure-test.sql");
 
     private RowStream() {}
 
@@ -49,13 +44,10 @@ final class RowStream {
             Consumer<byte[]> images)
             throws SQLException {
         Table table = schema.getTable(tableIndex);
-        Map<Column, String> failureTests = readFailureTests(connection, table, fromClause);
+        Map<Column, String> failureTests = VirtualColumns.INSTALLED.readFailureTests(
+                connection, VirtualColumns.readColumns(connection, table), fromClause);
         String query = table.columns().stream()
-                .map(column -> {
-                    String value = valueOf.apply(column);
-                    String test = failureTests.get(column);
-                    return test == null ? value : "CASE WHEN NOT " + test + " THEN " + value + " END";
-                })
+                .map(column -> VirtualColumns.formatValue(valueOf.apply(column), failureTests.get(column)))
                 .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
         CopyText parser = CopyText.forRows(schema, tableIndex);
         if (failureTests.isEmpty()) {
@@ -69,25 +61,6 @@ final class RowStream {
                 parser,
                 query + " AND " + hasFailure,
                 image -> images.accept(UnreadableRows.markImage(image)));
-    }
-
-    /** Returns, for each virtual column that fails in some row, an SQL condition for those rows. */
-    private static Map<Column, String> readFailureTests(Connection connection, Table table, String fromClause)
-            throws SQLException {
-        List<String> virtualNames = Sql.queryRows(
-                connection, READ_VIRTUAL_COLUMNS, row -> row.getString(1), table.namespace(), table.name());
-        Map<Column, String> tests = new LinkedHashMap<>();
-        for (Column column : table.columns()) {
-            if (virtualNames.contains(column.name())) {
-                Sql.queryFirstRow(
-                                connection,
-                                String.format(Locale.ROOT, BUILD_FAILURE_TEST, fromClause),
-                                row -> row.getString(1),
-                                column.name())
-                        .ifPresent(test -> tests.put(column, test));
-            }
-        }
-        return tests;
     }
 
     private static void copyRows(Connection connection, CopyText parser, String query, Consumer<byte[]> images)

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.rules.VirtualColumns;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,7 +30,6 @@ final class SourceSchema {
             "create-segment-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
-            "create-copy-functions.sql",
             "create-horizon-functions.sql");
 
     private SourceSchema() {}
@@ -60,6 +60,7 @@ final class SourceSchema {
             scripts.add("CREATE SCHEMA slicerelay");
         }
         SCRIPT_NAMES.forEach(name -> scripts.add(getScript(name)));
+        scripts.add(VirtualColumns.INSTALLED.formatFunction());
         scripts.addAll(extraScripts);
         scripts.add(getScript("update-trigger-privileges.sql"));
         scripts.add(getScript("mark-objects.sql"));
@@ -71,6 +72,20 @@ final class SourceSchema {
     static void transferSchema(Connection connection, long[] tableIds, Duration lockRetryTimeout) throws SQLException {
         String script = String.format(Locale.ROOT, getScript("transfer-schema.sql"), Arrays.toString(tableIds));
         runTransaction(connection, List.of(script), lockRetryTimeout);
+    }
+
+    /**
+     * Replaces each trigger function that a trigger on another role's table calls, since only that role can drop the trigger.
+     * The tables {@code tableIds} then need new triggers, after which {@link #disableRetiredFunctions} must follow.
+     */
+    static void retireSharedFunctions(Connection connection, long[] tableIds, Duration lockRetryTimeout)
+            throws SQLException {
+        String script = getScript("retire-shared-functions.sql").replace("{table_ids}", Arrays.toString(tableIds));
+        runTransaction(connection, List.of(script, getScript("mark-objects.sql")), lockRetryTimeout);
+    }
+
+    static void disableRetiredFunctions(Connection connection, Duration lockRetryTimeout) throws SQLException {
+        runTransaction(connection, List.of(getScript("disable-retired-functions.sql")), lockRetryTimeout);
     }
 
     static void dropSchema(Connection connection, Duration lockRetryTimeout) throws SQLException {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * One office's slice, evaluated in SQL at the source, independently of any relay's store.
@@ -36,6 +37,7 @@ public final class SliceQuery implements AutoCloseable {
     private final int moneyFractionDigits;
     private final Savepoint savepoint;
     private final String prefix = "pg_temp.slicerelay_slice_" + INSTANCE_COUNT.incrementAndGet() + "_";
+    private final List<List<Column>> virtualColumns = new ArrayList<>();
     private final long[] rowCounts;
     private final long[] analyzedRowCounts;
 
@@ -45,6 +47,9 @@ public final class SliceQuery implements AutoCloseable {
         schema = definition.schema();
         catalog = CatalogReader.readCatalog(connection);
         moneyFractionDigits = SourceCurrency.readFractionDigits(connection);
+        for (Table table : schema.tables()) {
+            virtualColumns.add(VirtualColumns.readColumns(connection, table));
+        }
         savepoint = connection.setSavepoint();
         rowCounts = new long[schema.tables().size()];
         analyzedRowCounts = new long[rowCounts.length];
@@ -200,7 +205,7 @@ public final class SliceQuery implements AutoCloseable {
                 Sql.getResource(SliceQuery.class, "insert-slice-rows.sql"),
                 prefix + table,
                 rowCounts[table],
-                formatSourceTable(table),
+                readTarget(table, filter + subquery),
                 filter,
                 subquery);
         rowCounts[table] += Sql.executeUpdate(connection, statement, parameters);
@@ -208,6 +213,25 @@ public final class SliceQuery implements AutoCloseable {
             Sql.executeScript(connection, "ANALYZE " + prefix + table);
             analyzedRowCounts[table] = rowCounts[table];
         }
+    }
+
+    /** Returns the source table, with NULL where a virtual column that {@code conditions} name fails, as relays read it. */
+    private String readTarget(int tableIndex, String conditions) throws SQLException {
+        List<Column> columns = virtualColumns.get(tableIndex).stream()
+                .filter(column -> conditions.contains(quoteIdentifier(column.name())))
+                .toList();
+        if (columns.isEmpty()) {
+            return formatSourceTable(tableIndex);
+        }
+        // The schema slicerelay does not exist before init.
+        VirtualColumns temporary = new VirtualColumns("pg_temp");
+        executeDdl(temporary.formatFunction());
+        String fromClause = formatSourceTable(tableIndex) + " member";
+        Map<Column, String> failureTests = temporary.readFailureTests(connection, columns, fromClause);
+        return schema.getTable(tableIndex).columns().stream()
+                .map(column -> VirtualColumns.formatValue(quoteIdentifier(column.name()), failureTests.get(column))
+                        + " AS " + quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "(SELECT tableoid, ctid, ", " FROM " + fromClause + ")"));
     }
 
     private String formatStepQuery(Step step, long offset) {

@@ -28,6 +28,12 @@ class SourceRolesTest {
 
         source.getSuperuserAccess().execute(attachment + "capture_1()");
         source.runInit().requireSuccess();
+        reader.execute("INSERT INTO note VALUES (1)");
+        owner.execute("INSERT INTO customer VALUES (3, 1, 'Cyd')");
+        assertThat(owner.queryRows("SELECT new_row FROM slicerelay.journal")).containsExactly("(3,1,Cyd)");
+        assertThatThrownBy(() -> reader.execute(attachment.replace("attached", "second") + "capture_1()"))
+                .hasMessageContaining("permission denied");
+
         OwnedSource.runCommand(owner, "uninstall").requireSuccess();
         assertThat(owner.queryRows("SELECT tgname FROM pg_trigger")).isEmpty();
     }

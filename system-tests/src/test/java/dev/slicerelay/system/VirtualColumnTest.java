@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,28 @@ final class VirtualColumnTest {
 
     private final Database source = fixture.getSource();
     private final LocalCluster cluster = fixture.getCluster();
+
+    @Test
+    void predicateReadsAFailingExpressionAsNull() {
+        assumeTrue(source.queryLong("SHOW server_version_num") >= 180_000);
+        source.execute("""
+                CREATE TABLE branch (id int PRIMARY KEY);
+                CREATE TABLE price (id int PRIMARY KEY, quantity int, unit_price int GENERATED ALWAYS AS (60 / quantity));
+                INSERT INTO branch VALUES (1);
+                INSERT INTO price VALUES (1, 1), (2, 60), (3, 0), (4, 0)""");
+        String rules =
+                "{offices: branch, rules: [{table: price, all_offices: true, where: 'unit_price > 9 OR id = 4'}]}";
+        Path rulesFile = FileTrees.writeText(cluster.getDirectory().resolve("proposed.yaml"), rules);
+        cluster.runHelperCommand("plan", "--rules", rulesFile.toString()).requireSuccess();
+        fixture.installRules(rules);
+        cluster.startRelay();
+        Database office = cluster.startOffice("1", DatabaseKind.SQLITE).getDatabase();
+
+        fixture.awaitExceptions("parked price 4");
+
+        assertThat(office.queryRows("SELECT id FROM price")).containsExactly("1");
+        cluster.runHelperCommand("verify").requireSuccess();
+    }
 
     @Test
     void rowWithFailingExpressionIsParkedWhileOtherRowsArrive() {

@@ -2,5 +2,5 @@
 -- Format argument: the FROM clause of the rows. Parameter: the column's name.
 SELECT '(member.tableoid::text || member.ctid::text) = ANY (' || quote_literal(array_agg(relation::text || row_id::text)) || ')'
 FROM (SELECT member.tableoid AS relation, array_agg(member.ctid) AS row_ids FROM %s GROUP BY 1) members,
-    unnest(slicerelay.find_failing_rows(relation, ?, row_ids)) row_id
+    unnest({schema}.find_failing_rows(relation, ?, row_ids)) row_id
 HAVING count(*) > 0

@@ -1,5 +1,5 @@
 -- Returns those of row_ids for which the expression of a virtual column fails, by bisection.
-CREATE OR REPLACE FUNCTION slicerelay.find_failing_rows(relation regclass, column_name text, row_ids tid[]) RETURNS tid[]
+CREATE OR REPLACE FUNCTION {schema}.find_failing_rows(relation regclass, column_name text, row_ids tid[]) RETURNS tid[]
 LANGUAGE plpgsql STABLE SET enable_seqscan = off AS $$
 DECLARE
     middle integer := cardinality(row_ids) / 2;
@@ -12,6 +12,6 @@ BEGIN
             RETURN row_ids;
         END IF;
     END;
-    RETURN slicerelay.find_failing_rows(relation, column_name, row_ids[:middle])
-        || slicerelay.find_failing_rows(relation, column_name, row_ids[middle + 1:]);
+    RETURN {schema}.find_failing_rows(relation, column_name, row_ids[:middle])
+        || {schema}.find_failing_rows(relation, column_name, row_ids[middle + 1:]);
 END $$;
