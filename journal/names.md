@@ -23,14 +23,33 @@ Details that the first design lacked:
 - Former names must count, because a swap may span transactions, also after a permanent rename.
 - The second transaction of a swap touches no captured relation, so the catalog checksum also watches the vacant names.
 - Not every column should follow its name. After `amount` is renamed to `net_amount`, a new `amount` would take over the
-  office's indexes and views. Only columns that the rules, a followed key or an integer key use follow names.
+  office's indexes and views. Only columns that the rules or a followed key use follow names.
   At first every key column did. A move from an integer to a uuid key under the same name then looked like a retype, so offices
-  reloaded the table and its rows lost their local values.
+  reloaded the table and its rows lost their local values. Then only integer keys did; see the next section.
 - An exclusion belongs to the stored attribute as well as to the name, so it is recorded by object id and attribute number.
 - The office recognized the source as its own database by a table's object id. It now compares the catalog id.
 
 A column that is generated from an excluded one could have counted as chosen once `init` had seen it. That would send it at
 the first `init` with nobody having noticed, so it must be named under `include_columns`.
+
+## A key that renumbers its rows
+
+When an integer key passed its identity, a renumbering looked like updates, and local values landed on other rows.
+
+| Option | Outcome |
+|---|---|
+| Compare both columns at the source | Not built: every relay's compilation would lock and scan the table, and the old column may be gone. |
+| Always reload the table | Not built: a plain widening could no longer retain or park a row. |
+| Let the office compare | Chosen |
+
+An office that has both columns compares them. One that lacks the new column assumes a copy, and checks that against the
+delivered rows. If it was wrong, it repeats the transaction as a reload, which restores local values by the old column. The
+same delivery serves both attempts, because it has every row. If the old column is gone too, nothing links old and new rows,
+and local values follow the number, as after a key update.
+
+Views had relied on the passed identity, and those on any other swapped column became NULL with its drop. Passing the identity
+at the drop would have cost a table copy, and the local indexes on the new column. The office instead records which views
+followed a rename, and moves only those back. A view that was written with the later name reads NULL, not another column.
 
 ## Records in doubt
 

@@ -2,7 +2,6 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Bindings.Attribute;
 import dev.slicerelay.rules.SourceTable.Reference;
 import dev.slicerelay.rules.TableIdentity.ColumnIdentity;
@@ -96,11 +95,13 @@ final class Identities {
 
     private boolean isReplaced(long tableId, List<Integer> columnIds) {
         TableIdentity earlier = requireNonNull(previousById.get(tableId));
+        TableIdentity current = getIdentity(tableId);
         return findReplacedTable(tableId).isPresent()
-                || getIdentity(tableId).columns().stream()
+                || earlier.columns().stream()
                         .filter(column -> columnIds.contains(column.id()))
-                        .anyMatch(column -> column.attributeNumber()
-                                != earlier.findColumn(column.id()).orElseThrow().attributeNumber());
+                        .anyMatch(column -> current.columns().stream()
+                                .anyMatch(other -> other.attributeNumber() != column.attributeNumber()
+                                        && column.names().contains(other.names().getLast())));
     }
 
     Attribute getAttribute(SourceTable table, SourceColumn column) {
@@ -141,20 +142,13 @@ final class Identities {
         boolean isSameRelation = !isRestored && identity.relationId() == table.id();
         Set<Integer> usedIds = previous.listUsedColumns(identity.id());
         List<Integer> keyIds = getPreviousKey(identity.id());
-        // A key column passes its identity only to what may be its wider copy. Any other new key keeps its own
-        // identity,
-        // so that offices move the key to values that they have, and rows keep their local values and children.
+        // A new key may renumber the rows. It keeps its own identity, so that offices can keep local data with its row.
         Map<Integer, ColumnIdentity> matches = matchObjects(
                 identity.columns(),
                 column -> column.names().stream()
                         .flatMap(name -> table.findColumn(name).stream())
                         .map(SourceColumn::id)
-                        .filter(number -> !isSameRelation
-                                || usedIds.contains(column.id())
-                                || (keyIds.contains(column.id())
-                                        && column.integer()
-                                        && isInteger(table.getColumn(number))
-                                        && table.getCandidateKeys().stream().anyMatch(key -> key.contains(number)))),
+                        .filter(_ -> !isSameRelation || usedIds.contains(column.id())),
                 column -> Stream.of(column.attributeNumber())
                         .filter(number ->
                                 isSameRelation && table.findColumn(number).isPresent()));
@@ -164,21 +158,16 @@ final class Identities {
             ColumnIdentity match = matches.get(column.id());
             if (match == null) {
                 lastColumnId = Math.max(lastColumnId + 1, column.id());
-                match = new ColumnIdentity(lastColumnId, column.id(), isInteger(column), List.of());
+                match = new ColumnIdentity(lastColumnId, column.id(), List.of());
             }
-            boolean followsNames = usedIds.contains(match.id()) || keyIds.contains(match.id());
+            boolean keepsNames = usedIds.contains(match.id())
+                    || (keyIds.contains(match.id())
+                            && table.getCandidateKeys().stream().anyMatch(key -> key.contains(column.id())));
             columns.add(new ColumnIdentity(
-                    match.id(),
-                    column.id(),
-                    isInteger(column),
-                    appendName(followsNames ? match.names() : List.of(), column.name())));
+                    match.id(), column.id(), appendName(keepsNames ? match.names() : List.of(), column.name())));
         }
         List<QualifiedName> names = appendName(identity.names(), new QualifiedName(table.namespace(), table.name()));
         return new TableIdentity(identity.id(), table.id(), names, columns, lastColumnId);
-    }
-
-    private static boolean isInteger(SourceColumn column) {
-        return column.replicated().kind() == ValueKind.INTEGER;
     }
 
     /** Gives each identity its first unmatched candidate. All matches by name precede those by object. */

@@ -37,8 +37,7 @@ public record TableIdentity(
 
     TableIdentity withoutFormerNames() {
         List<ColumnIdentity> currentColumns = columns.stream()
-                .map(column -> new ColumnIdentity(
-                        column.id, column.attributeNumber, column.integer, List.of(column.names.getLast())))
+                .map(column -> new ColumnIdentity(column.id, column.attributeNumber, List.of(column.names.getLast())))
                 .toList();
         return new TableIdentity(id, relationId, List.of(names.getLast()), currentColumns, lastColumnId);
     }
@@ -51,6 +50,6 @@ public record TableIdentity(
     /** A table's name with its schema. */
     public record QualifiedName(String namespace, String name) {}
 
-    /** A column, with {@code names} in the same order as those of a table, and whether it has an {@code integer} type. */
-    public record ColumnIdentity(int id, int attributeNumber, boolean integer, List<String> names) {}
+    /** A column, with {@code names} in the same order as those of a table. */
+    public record ColumnIdentity(int id, int attributeNumber, List<String> names) {}
 }

@@ -145,13 +145,15 @@ final class NameFollowingTest {
     }
 
     @Test
-    void keyColumnPassesItsIdentityOnceItsCopyIsTheKey() throws SQLException {
-        applyMigration(
-                "ALTER TABLE price ADD wide_id bigint | ALTER TABLE price RENAME id TO old_id; ALTER TABLE price RENAME wide_id TO id");
+    void integerKeyKeepsItsIdentityUnderTheNameOfTheFormerKey() throws SQLException {
+        applyMigration("ALTER TABLE price ADD new_id bigint");
+        int columnId = getTable("price").columns().getLast().id();
+        applyMigration("""
+                ALTER TABLE price RENAME id TO old_id; ALTER TABLE price RENAME new_id TO id;
+                ALTER TABLE price DROP CONSTRAINT price_pkey, ADD PRIMARY KEY (id)""");
+        Table price = getTable("price");
         assertThat(getColumnNames("price")).startsWith("old_id");
-        applyMigration("ALTER TABLE price DROP CONSTRAINT price_pkey, ADD PRIMARY KEY (id)");
-        assertThat(getColumnNames("price")).startsWith("id");
-        assertThat(getTable("price").keyColumns()).containsExactly(0);
+        assertThat(price.getColumns(price.keyColumns())).map(Column::id).containsExactly(columnId);
     }
 
     @ParameterizedTest
@@ -167,7 +169,7 @@ final class NameFollowingTest {
                 .hasMessageContainingAll("price_product_id_fkey", "no counterpart", "slicerelay init");
         applyMigration("ALTER TABLE price ADD FOREIGN KEY (product_id) REFERENCES product NOT VALID");
         assertThat(getTableNames()).containsExactly("product", "price");
-        assertThat(getColumnNames("product")).containsExactly("id", "label");
+        assertThat(getColumnNames("product")).containsExactlyInAnyOrder("id", "label");
     }
 
     @Test

@@ -65,10 +65,31 @@ public abstract class SchemaStatements {
     /** Lets the parent of a local {@code key} change its key. The result makes {@code key} reference the columns that it is given. */
     public abstract SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException;
 
-    /** Stops enforcing a local {@code key}, if a migration enforces any. The result restores it, even if rows violate it by then. */
-    public SqlSession.SqlAction suspendForeignKey(LocalForeignKey key) throws SQLException {
-        return () -> {};
+    /**
+     * Stops enforcing a local {@code key}, if a migration enforces any. The result restores it with the names that it is given,
+     * even if rows violate it by then.
+     */
+    public SqlConsumer<LocalForeignKey> suspendForeignKey(LocalForeignKey key) throws SQLException {
+        return _ -> {};
     }
+
+    /** Returns the views that use a column. No other identifier in the database may contain {@code temporaryName}. */
+    public abstract List<String> listViews(TableName table, String temporaryName) throws SQLException;
+
+    /** Makes {@code view}, one of {@link #listViews}, read the column {@code targetName} instead. */
+    public abstract void redirectView(TableName table, String temporaryName, String targetName, String view)
+            throws SQLException;
+
+    /** Deletes all rows. If a trigger or rule refuses or ignores one delete, it repeats the statement without them. */
+    public void emptyTable(TableName table) throws SQLException {
+        SqlSession.SqlAction delete = () -> session.executeSql("DELETE FROM " + table.toSql());
+        if (dialect.getTransactions().runInSavepoint(delete) != null
+                || session.hasRows("SELECT 1 FROM " + table.toSql())) {
+            runWithoutTriggers(table, delete);
+        }
+    }
+
+    protected abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
 
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
     public void exposeRows(List<TableName> tables) throws SQLException {}

@@ -12,6 +12,7 @@ import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
 import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
+import dev.slicerelay.office.apply.migration.OrphanedTables;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
@@ -42,6 +43,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
+    private final OrphanedTables orphanedTables;
     private final WorkExecutor executor;
     private final StrategySelector selector;
     private final PageMerger merger;
@@ -58,6 +60,7 @@ final class DatabaseWriter implements AutoCloseable {
         this.dialect = dialect;
         this.drift = drift;
         stateTables = new StateTables(dialect);
+        orphanedTables = new OrphanedTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
         selector = new StrategySelector(dialect, minMergedRowCount);
         merger = new PageMerger(dialect, stateTables);
@@ -107,6 +110,7 @@ final class DatabaseWriter implements AutoCloseable {
         List<Warning> warnings = new ArrayList<>(local.listWarnings());
         warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
         warnings.addAll(dialect.pollStorageWarnings());
+        warnings.addAll(orphanedTables.pollWarnings(local.schema()));
         warnings.addAll(mergeReporter.listWarnings());
         return warnings;
     }

@@ -18,9 +18,11 @@ import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class WorkExecutor {
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
+    private final Set<Long> renumberedTableIds = new HashSet<>();
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
@@ -118,7 +121,8 @@ final class WorkExecutor {
         LocalState state = storeSchema(previous, work.schema(), removals, sameSchema);
         Result result = null;
         try {
-            Migration migration = new Migration(dialect, storedSchema == null ? null : previous.schema(), removals);
+            Migration migration = new Migration(
+                    dialect, storedSchema == null ? null : previous.schema(), removals, renumberedTableIds);
             Result migrated = runMigration(migration, work, attempt, state, storedSchema);
             result = removals.listBlockableTables().isEmpty()
                     ? migrated
@@ -199,7 +203,7 @@ final class WorkExecutor {
     private LocalState dropEmptiedTables(LocalState state, Schema delivered) throws SQLException {
         TableRemovals removals =
                 new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
-        new Migration(dialect, state.schema(), removals).prepareTables();
+        new Migration(dialect, state.schema(), removals, renumberedTableIds).prepareTables();
         return storeSchema(state, delivered, removals, true);
     }
 
@@ -226,6 +230,7 @@ final class WorkExecutor {
     }
 
     private void recordMigration(Migration migration, boolean isFirstSchema) {
+        renumberedTableIds.clear();
         if (isFirstSchema) {
             drift.recordNoOrphans();
         } else if (migration.hasRestoredObjects()) {

@@ -10,7 +10,9 @@ import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -42,6 +44,7 @@ public final class Migration {
     private final SchemaObjects objects;
     private final TableRemovals removals;
     private final TableReloads reloads;
+    private final Set<Long> renumberedTableIds;
     private final List<TableMapping> mappings = new ArrayList<>();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
@@ -52,8 +55,13 @@ public final class Migration {
     private boolean keptAllRows;
     private boolean discardedValues;
 
-    /** Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}. */
-    public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals) {
+    /**
+     * Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}.
+     *
+     * @param renumberedTableIds the tables whose new key an earlier attempt has found to be no copy. This one may add to it.
+     */
+    public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals, Set<Long> renumberedTableIds) {
+        this.renumberedTableIds = renumberedTableIds;
         this.removals = removals;
         this.dialect = dialect;
         this.stored = stored;
@@ -88,7 +96,8 @@ public final class Migration {
         requireDistinctNames(catalog);
         SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
         for (int table = 0; table < schema.tables().size(); table++) {
-            TableMapping mapping = schemaMapping.mapTable(table);
+            TableMapping mapping = schemaMapping.mapTable(
+                    table, renumberedTableIds.contains(schema.getTable(table).id()));
             if (mapping == null) {
                 createdTables.set(table);
             } else {
@@ -180,7 +189,27 @@ public final class Migration {
                 .toList();
     }
 
+    /** Fails the attempt if the delivered rows refute {@link TableMapping#assumedCopies}, so that the next one reloads the table. */
+    private void verifyAssumedCopies() throws SQLException {
+        boolean refuted = false;
+        for (TableMapping mapping : mappings) {
+            for (Map.Entry<String, String> copy : mapping.assumedCopies().entrySet()) {
+                if (SchemaMapping.hasDifference(
+                        dialect,
+                        dialect.getTableName(mapping.table()),
+                        SqlText.quoteName(copy.getKey()),
+                        SqlText.quoteName(copy.getValue()))) {
+                    refuted |= renumberedTableIds.add(mapping.table().id());
+                }
+            }
+        }
+        if (refuted) {
+            throw new RejectedWriteException("a new key has renumbered the rows of its table");
+        }
+    }
+
     public void finishTables() throws SQLException {
+        verifyAssumedCopies();
         statements.finishWrites();
         if (!problems.isEmpty() || !unindexedTables.isEmpty()) {
             problems.clear();

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class SchemaMapping {
     static final String NO_VALUE = "NULL";
 
     /**
-     * The expression of a retyped column whose values can only be converted one by one, which an inspection cannot do. It equals
+     * The expression of values that an inspection cannot compute, such as those that are converted one by one. It equals
      * no value of the source, so the relay sends every row. Rows that it does not replace keep their converted values.
      */
     static final String UNKNOWN_VALUE = "'{_slicerelay_unknown}'";
@@ -50,6 +51,12 @@ public final class SchemaMapping {
      * @param expression the value after the migration, in terms of the columns before it
      */
     public record ColumnMapping(Column column, @Nullable Column previous, String expression, boolean retyped) {
+        /** Returns whether this column equals {@code other} in each row of the unmigrated {@code table} that has both values. */
+        boolean isCopyOf(Dialect dialect, LocalTable table, Column other) throws SQLException {
+            return column.kind() == other.kind()
+                    && !hasDifference(dialect, table.name(), SqlText.quoteName(other.name()), expression);
+        }
+
         /** Returns the output expression with which an inspection reads this column. */
         public String formatOutput(ValueCodec codec) {
             return expression.equals(UNKNOWN_VALUE) ? expression : codec.formatOutput(column, expression);
@@ -61,6 +68,8 @@ public final class SchemaMapping {
      *
      * @param previous its definition in the stored schema, or null if it has not been replicated to before
      * @param reloaded whether its rows cannot be given their new keys, so that the table counts as empty
+     * @param assumedCopies the names of new key columns whose values the office lacks, each with the name of the former key
+     *     column that it is assumed to equal
      */
     public record TableMapping(
             Table table,
@@ -68,7 +77,28 @@ public final class SchemaMapping {
             LocalTable local,
             List<ColumnMapping> columns,
             boolean keyChanged,
-            boolean reloaded) {
+            boolean reloaded,
+            Map<String, String> assumedCopies) {
+        /** Returns the stored columns that the office database has, and that no column of the new schema continues. */
+        List<Column> listRemovedColumns() {
+            return previous == null
+                    ? List.of()
+                    : previous.columns().stream()
+                            .filter(column -> local.findColumn(column.name()).isPresent()
+                                    && findSuccessor(column).isEmpty())
+                            .toList();
+        }
+
+        Optional<ColumnMapping> findSuccessor(Column previousColumn) {
+            return columns.stream()
+                    .filter(column -> previousColumn.equals(column.previous()))
+                    .findFirst();
+        }
+
+        boolean hasColumnName(String name) {
+            return table.columns().stream().anyMatch(column -> local.nameOrder().compare(column.name(), name) == 0);
+        }
+
         boolean isRetyped() {
             return columns.stream().anyMatch(ColumnMapping::retyped);
         }
@@ -76,7 +106,9 @@ public final class SchemaMapping {
         /** Returns whether the migration discards stored rows or values that the new schema still replicates. */
         boolean discardsValues() {
             return reloaded
-                    || columns.stream().anyMatch(column -> column.expression().equals(UNKNOWN_VALUE));
+                    || columns.stream()
+                            .anyMatch(column ->
+                                    column.retyped() && column.expression().equals(UNKNOWN_VALUE));
         }
 
         /** Returns whether the migration may change the table's name, columns or key. */
@@ -107,6 +139,12 @@ public final class SchemaMapping {
     /** Returns null if the office database does not have the table. May scan the table if its types or key change. */
     @Nullable
     public TableMapping mapTable(int tableIndex) throws SQLException {
+        return mapTable(tableIndex, false);
+    }
+
+    /** If {@code isRenumbered}, no new key is assumed to be a copy. The difference from an inspection applies either way. */
+    @Nullable
+    TableMapping mapTable(int tableIndex, boolean isRenumbered) throws SQLException {
         Table table = schema.getTable(tableIndex);
         Table previous = previousTables.get(table);
         TableName name = dialect.getTableName(previous == null ? table : previous);
@@ -123,18 +161,54 @@ public final class SchemaMapping {
         Map<Column, Column> previousColumns = matchElements(
                 known.columns(), table.columns(), sameCatalog && known.id() == table.id(), Column::id, Column::name);
         TableMapping mapping = mapColumns(table, previous, local, previousColumns);
-        Column key = table.columns().get(table.keyColumns().getFirst());
-        Column previousKey = known.columns().get(known.keyColumns().getFirst());
-        if (mapping.reloaded()
-                && key.kind() == ValueKind.INTEGER
-                && previousKey.kind() == ValueKind.INTEGER
-                && key.name().equals(previousKey.name())) {
-            // A wider copy, whose values the office has not received, has taken the name of the key.
-            previousColumns.values().remove(previousKey);
-            previousColumns.put(key, previousKey);
-            return mapColumns(table, previous, local, previousColumns);
+        return previous != null && mapping.keyChanged() && !isRenumbered
+                ? mapKeyByName(mapping, previous, previousColumns)
+                : mapping;
+    }
+
+    /** Lets a copy that has taken the name of an integer key column continue that column, with its local objects. */
+    private TableMapping mapKeyByName(TableMapping mapping, Table previous, Map<Column, Column> previousColumns)
+            throws SQLException {
+        Map<String, String> assumedCopies = new HashMap<>();
+        for (int index : mapping.table().keyColumns()) {
+            ColumnMapping key = mapping.columns().get(index);
+            for (Column previousKey : previous.getColumns(previous.keyColumns())) {
+                if (previousKey.name().equals(key.column().name())
+                        && !previousKey.equals(key.previous())
+                        && previousKey.kind() == ValueKind.INTEGER
+                        && key.column().kind() == ValueKind.INTEGER
+                        && (mapping.reloaded() || key.isCopyOf(dialect, mapping.local(), previousKey))) {
+                    mapping.columns().stream()
+                            .filter(column -> mapping.reloaded() && previousKey.equals(column.previous()))
+                            .forEach(column -> assumedCopies.put(
+                                    previousKey.name(), column.column().name()));
+                    previousColumns.values().remove(previousKey);
+                    previousColumns.put(key.column(), previousKey);
+                }
+            }
         }
-        return mapping;
+        TableMapping byName = mapColumns(mapping.table(), previous, mapping.local(), previousColumns);
+        // The relay must send every row, because the table is emptied if the assumption proves wrong.
+        List<ColumnMapping> columns = byName.columns().stream()
+                .map(column -> assumedCopies.containsValue(column.column().name())
+                        ? new ColumnMapping(column.column(), null, UNKNOWN_VALUE, false)
+                        : column)
+                .toList();
+        return new TableMapping(
+                byName.table(),
+                previous,
+                byName.local(),
+                columns,
+                byName.keyChanged(),
+                byName.reloaded(),
+                assumedCopies);
+    }
+
+    /** Returns whether two expressions have different values, other than NULL, in a row of {@code table}. */
+    static boolean hasDifference(Dialect dialect, TableName table, String first, String second) throws SQLException {
+        return dialect.getSession()
+                .hasRows("SELECT 1 FROM " + table.toSql() + " WHERE CAST(" + first + " AS TEXT) <> CAST(" + second
+                        + " AS TEXT)");
     }
 
     private TableMapping mapColumns(
@@ -149,7 +223,7 @@ public final class SchemaMapping {
         boolean keyChanged =
                 !key.stream().map(ColumnMapping::previous).toList().equals(known.getColumns(known.keyColumns()));
         boolean reloaded = (keyChanged || key.stream().anyMatch(ColumnMapping::retyped)) && !isValidKey(local, key);
-        return new TableMapping(table, previous, local, columns, keyChanged, reloaded);
+        return new TableMapping(table, previous, local, columns, keyChanged, reloaded, Map.of());
     }
 
     /** Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. */

@@ -34,9 +34,10 @@ final class TableMigration {
     private final Table previous;
     private final LocalTable local;
     private final TableName name;
+    private final RenamedColumnViews views;
     private final Map<Integer, String> unwrittenValues = new HashMap<>();
 
-    TableMigration(Dialect dialect, TableMapping mapping, Table previous) {
+    TableMigration(Dialect dialect, TableMapping mapping, Table previous) throws SQLException {
         this.dialect = dialect;
         this.mapping = mapping;
         this.previous = previous;
@@ -44,17 +45,15 @@ final class TableMigration {
         statements = dialect.getSchemaStatements();
         local = mapping.local();
         name = dialect.getTableName(mapping.table());
+        views = new RenamedColumnViews(dialect, mapping, previous);
     }
 
     /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
     Map<Integer, String> migrateTable() throws SQLException {
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
-        List<String> removedColumns = previous.columns().stream()
-                .filter(column -> local.findColumn(column.name()).isPresent()
-                        && mapping.columns().stream().noneMatch(kept -> column.equals(kept.previous())))
-                .map(Column::name)
-                .toList();
+        List<String> removedColumns =
+                mapping.listRemovedColumns().stream().map(Column::name).toList();
         LocalReferences references = new LocalReferences(dialect, mapping);
         references.detachKeys(removedColumns, replacesKey);
         if (replacesKey) {
@@ -63,12 +62,19 @@ final class TableMigration {
                 allowNulls(column, column);
             }
         }
+        List<String> replacedColumns = views.listReplacedColumns();
         for (String column : removedColumns) {
-            removeColumn(column);
+            if (!replacedColumns.contains(column)) {
+                removeColumn(column);
+            }
         }
         renameColumns();
         for (ColumnMapping column : mapping.columns()) {
             migrateColumn(column);
+        }
+        views.redirectViews();
+        for (String column : replacedColumns) {
+            removeColumn(column);
         }
         if (replacesKey) {
             statements.addPrimaryKey(mapping.table(), local);
@@ -109,6 +115,7 @@ final class TableMigration {
             if (column.previous() != null
                     && !column.previous().name().equals(column.column().name())) {
                 statements.renameColumn(name, column.previous().name(), SqlText.OWN_PREFIX + renamed.size());
+                views.recordViews(column, SqlText.OWN_PREFIX + renamed.size());
                 renamed.add(column);
             }
         }
@@ -158,7 +165,8 @@ final class TableMigration {
         Column column = columnMapping.column();
         Column previousColumn = columnMapping.previous();
         if (previousColumn == null) {
-            boolean hasInitialValue = !columnMapping.expression().equals(SchemaMapping.NO_VALUE);
+            boolean hasInitialValue = !List.of(SchemaMapping.NO_VALUE, SchemaMapping.UNKNOWN_VALUE)
+                    .contains(columnMapping.expression());
             if (local.findIndex(local.listLocalColumns(previous), column.name()) < 0) {
                 statements.addColumn(name, hasInitialValue ? column : column.withInitialValue(null));
                 return;

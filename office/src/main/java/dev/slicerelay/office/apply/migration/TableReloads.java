@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
@@ -7,29 +8,30 @@ import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.LocalValues;
-import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
-import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Empties the tables whose new key the office cannot compute, so that the delivery can fill them again. Local foreign keys to them
  * are suspended meanwhile. A row that does not return cannot be retained, because it has no value for the new key.
  */
 final class TableReloads {
-    private static final Logger LOG = LoggerFactory.getLogger(TableReloads.class);
 
     private final Dialect dialect;
     private final List<TableMapping> mappings;
     private final List<SuspendedKey> suspendedKeys = new ArrayList<>();
 
-    private record SuspendedKey(LocalForeignKey key, SqlAction restoreAction) {}
+    /** {@code key} has the names that its tables and columns have after the migration. */
+    private record SuspendedKey(LocalForeignKey key, SqlConsumer<LocalForeignKey> restoreAction) {}
+
+    /** One end of a foreign key. */
+    private record KeyEnd(TableName table, List<String> columns) {}
 
     TableReloads(Dialect dialect, List<TableMapping> mappings) {
         this.dialect = dialect;
@@ -48,9 +50,7 @@ final class TableReloads {
                 dialect.getRowStatements()
                         .runGuarded(
                                 table.hasTriggers() ? bindKeptTables(stored) : List.of(),
-                                () -> dialect.getSession()
-                                        .executeSql(
-                                                "DELETE FROM " + table.name().toSql()));
+                                () -> dialect.getSchemaStatements().emptyTable(table.name()));
             }
         }
     }
@@ -60,56 +60,61 @@ final class TableReloads {
         for (SuspendedKey suspended : suspendedKeys) {
             LocalForeignKey key = suspended.key();
             SchemaObjects.createReferencedIndex(dialect, key.parent(), key.parentColumns());
-            suspended.restoreAction().run();
-            if (hasChild(key, "NOT EXISTS")) {
-                LOG.warn(
-                        "Rows of table {} reference rows of table {} that did not return after its key changed at the source",
-                        key.child(),
-                        key.parent());
-            }
+            suspended.restoreAction().accept(key);
+            OrphanedTables.recordIfOrphaned(dialect, key);
         }
     }
 
     private void suspendForeignKey(LocalForeignKey key) throws SQLException {
-        if (!hasChild(key, "EXISTS")) {
+        if (!OrphanedTables.hasChild(dialect, key, "EXISTS")) {
             return;
         }
-        if (!keepsColumns(key.parent(), key.parentColumns()) || !keepsColumns(key.child(), key.childColumns())) {
-            throw new OfficeDatabaseException("the key of table " + key.parent()
-                    + " has changed at the source, so all its rows must be replaced, but rows of table " + key.child()
-                    + " reference them; drop that foreign key");
-        }
-        suspendedKeys.add(new SuspendedKey(key, dialect.getSchemaStatements().suspendForeignKey(key)));
+        KeyEnd child = mapKeyEnd(key, new KeyEnd(key.child(), key.childColumns()));
+        KeyEnd parent = mapKeyEnd(key, new KeyEnd(key.parent(), key.parentColumns()));
+        suspendedKeys.add(new SuspendedKey(
+                new LocalForeignKey(
+                        key.name(),
+                        child.table(),
+                        child.columns(),
+                        parent.table(),
+                        parent.columns(),
+                        key.equalityOperators(),
+                        key.defersDelete(),
+                        key.defersUpdate(),
+                        key.deferrable(),
+                        key.enforced()),
+                dialect.getSchemaStatements().suspendForeignKey(key)));
     }
 
-    /** {@code parentTest} is EXISTS or NOT EXISTS. */
-    private boolean hasChild(LocalForeignKey key, String parentTest) throws SQLException {
-        return dialect.getSession()
-                .hasRows("SELECT 1 FROM " + key.child().toSql() + " c WHERE "
-                        + SqlText.joinEach(
-                                key.childColumns(),
-                                "",
-                                column -> "c." + SqlText.quoteName(column) + " IS NOT NULL AND ")
-                        + parentTest + " (SELECT 1 FROM " + key.parent().toSql() + " p WHERE " + key.formatJoin("c")
-                        + ")");
-    }
-
-    /** Returns whether the migration neither renames {@code table}, nor renames, retypes or drops one of {@code columns}. */
-    private boolean keepsColumns(TableName table, List<String> columns) throws SQLException {
-        TableName name = dialect.readCatalog().getTable(table).name();
+    /** Returns the names of {@code end} after the migration. Fails if that drops one of its columns, or changes its kind. */
+    private KeyEnd mapKeyEnd(LocalForeignKey key, KeyEnd end) throws SQLException {
+        TableName name = dialect.readCatalog().getTable(end.table()).name();
         for (TableMapping mapping : mappings) {
             Table previous = mapping.previous();
-            if (previous != null && mapping.local().name().equals(name)) {
-                return dialect.getTableName(previous).equals(dialect.getTableName(mapping.table()))
-                        && previous.columns().stream()
-                                .filter(column -> mapping.local().findIndex(columns, column.name()) >= 0)
-                                .allMatch(column -> mapping.columns().stream()
-                                        .anyMatch(kept -> column.equals(kept.previous())
-                                                && !kept.retyped()
-                                                && kept.column().name().equals(column.name())));
+            if (previous == null || !mapping.local().name().equals(name)) {
+                continue;
             }
+            List<String> columns = new ArrayList<>(end.columns());
+            for (Column column : previous.columns()) {
+                int index = mapping.local().findIndex(end.columns(), column.name());
+                if (index >= 0) {
+                    columns.set(
+                            index,
+                            mapping.findSuccessor(column)
+                                    .map(ColumnMapping::column)
+                                    .filter(successor -> successor.kind() == column.kind()
+                                            && (column.kind().isLong()
+                                                    || successor.sqlType().equals(column.sqlType())))
+                                    .orElseThrow(() -> new OfficeDatabaseException("the key of table " + key.parent()
+                                            + " has changed at the source, and rows of table " + key.child()
+                                            + " reference values of column " + column.name()
+                                            + " that it no longer has; drop that foreign key"))
+                                    .name());
+                }
+            }
+            return new KeyEnd(dialect.getTableName(mapping.table()), columns);
         }
-        return true;
+        return end;
     }
 
     /** Binds the tables that keep their rows to the {@code stored} schema, except those that lack one of its columns. */

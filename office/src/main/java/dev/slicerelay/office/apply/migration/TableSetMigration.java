@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -96,6 +97,8 @@ final class TableSetMigration {
         List<LocalValues.Rename> renames = new ArrayList<>();
         for (TableMapping mapping : mappings) {
             Map<String, String> columnNames = new HashMap<>();
+            mapping.listRemovedColumns()
+                    .forEach(column -> columnNames.put(column.name(), getSavedName(mapping, column)));
             for (ColumnMapping column : mapping.columns()) {
                 if (column.previous() != null) {
                     columnNames.put(column.previous().name(), column.column().name());
@@ -106,6 +109,27 @@ final class TableSetMigration {
             }
         }
         new LocalValues(dialect).renameEntries(renames);
+        for (TableMapping mapping : mappings) {
+            moveSavedValuesToKey(mapping);
+        }
+    }
+
+    /** Values that were saved under a dropped column must not match the different column that takes its name. */
+    private static String getSavedName(TableMapping mapping, Column removed) {
+        return mapping.hasColumnName(removed.name()) ? removed.name() + "~" : removed.name();
+    }
+
+    /** Values that were saved under a former key stay restorable after it is dropped, if the key is its copy. */
+    private void moveSavedValuesToKey(TableMapping mapping) throws SQLException {
+        if (mapping.reloaded() || mapping.table().keyColumns().size() > 1) {
+            return;
+        }
+        ColumnMapping key = mapping.columns().get(mapping.table().keyColumns().getFirst());
+        for (Column removed : mapping.listRemovedColumns()) {
+            if (key.isCopyOf(dialect, mapping.local(), removed)) {
+                new LocalValues(dialect).replaceKeyColumn(mapping.table(), getSavedName(mapping, removed));
+            }
+        }
     }
 
     /** Renames through temporary names, since tables may have swapped theirs. */

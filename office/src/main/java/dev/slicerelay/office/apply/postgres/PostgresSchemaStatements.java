@@ -88,7 +88,6 @@ final class PostgresSchemaStatements extends SchemaStatements {
         TableLocks.lockTables(session, tables);
     }
 
-    /** Updating a row that this transaction has written queues its deferred checks, which would prevent further DDL. */
     @Override
     public void clearColumn(TableName table, String columnName) throws SQLException {
         // Later inserts omit the column. NULL also overrides the default of a domain.
@@ -96,13 +95,43 @@ final class PostgresSchemaStatements extends SchemaStatements {
         for (String action : List.of(" DROP IDENTITY IF EXISTS", " DROP EXPRESSION IF EXISTS", " SET DEFAULT NULL")) {
             alterTable(table, alterColumn + action);
         }
-        TableRewrite rewrite = new TableRewrite(dialect);
-        rewrite.runWithoutTriggers(
+        runWithoutTriggers(
                 table,
-                () -> rewrite.runDespiteChecks(table, columnName, () -> {
+                () -> new TableRewrite(dialect).runDespiteChecks(table, columnName, () -> {
                     updateToNull(table, columnName);
-                    session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+                    runDeferredChecks();
                 }));
+    }
+
+    @Override
+    public void emptyTable(TableName table) throws SQLException {
+        super.emptyTable(table);
+        runDeferredChecks();
+    }
+
+    @Override
+    protected void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException {
+        runDeferredChecks();
+        new TableRewrite(dialect).runWithoutTriggers(table, () -> {
+            action.run();
+            runDeferredChecks();
+        });
+    }
+
+    /** A queued check prevents DDL on its table. */
+    private void runDeferredChecks() throws SQLException {
+        session.executeSql("SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED");
+    }
+
+    @Override
+    public List<String> listViews(TableName table, String temporaryName) throws SQLException {
+        return new TableRewrite(dialect).listViews(table, temporaryName);
+    }
+
+    @Override
+    public void redirectView(TableName table, String temporaryName, String targetName, String view)
+            throws SQLException {
+        new TableRewrite(dialect).redirectView(table, temporaryName, targetName, view);
     }
 
     @Override
@@ -164,24 +193,25 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public SqlSession.SqlAction suspendForeignKey(LocalForeignKey key) throws SQLException {
+    public SqlConsumer<LocalForeignKey> suspendForeignKey(LocalForeignKey key) throws SQLException {
         DroppedKey dropped = dropLocalKey(key);
-        return () -> {
-            if (dialect.getTransactions()
-                            .runInSavepoint(
-                                    () -> alterTable(key.child(), dropped.formatAddition(key.parentColumns(), "")))
-                    != null) {
-                alterTable(key.child(), dropped.formatAddition(key.parentColumns(), " NOT VALID"));
+        return renamed -> {
+            DroppedKey restored = new DroppedKey(renamed, dropped.options(), dropped.commentLiteral());
+            SqlConsumer<String> addKey =
+                    options -> alterTable(renamed.child(), restored.formatAddition(renamed.parentColumns(), options));
+            if (dialect.getTransactions().runInSavepoint(() -> addKey.accept("")) != null) {
+                addKey.accept(" NOT VALID");
             }
         };
     }
 
-    private record DroppedKey(LocalForeignKey key, String options, String commentStatement) {
+    private record DroppedKey(LocalForeignKey key, String options, String commentLiteral) {
         String formatAddition(List<String> parentColumns, String extraOptions) {
             return "ADD CONSTRAINT " + SqlText.quoteName(key.name()) + " FOREIGN KEY ("
                     + SqlText.quoteNames(key.childColumns()) + ") REFERENCES "
                     + key.parent().toSql() + " (" + SqlText.quoteNames(parentColumns) + ")" + options + extraOptions
-                    + commentStatement;
+                    + "; COMMENT ON CONSTRAINT " + SqlText.quoteName(key.name()) + " ON "
+                    + key.child().toSql() + " IS " + commentLiteral;
         }
     }
 

@@ -28,6 +28,7 @@ import org.postgresql.copy.CopyManager;
 final class TableRewrite {
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
     private static final String CONSTRAINT_VIOLATION_CLASS = "23";
+    private static final String DROP_VIEW = "DROP VIEW ";
     private static final String TABLE_TREE = SqlText.loadResource("postgres/table-tree");
 
     private final Dialect dialect;
@@ -122,12 +123,38 @@ final class TableRewrite {
                 table.toSql());
     }
 
-    /** Runs {@code action} without the objects that the query in {@code resource} returns. */
-    private void runSuspended(SqlAction action, String resource, Object... parameters) throws SQLException {
-        List<SuspendedObject> objects = session.queryList(
+    List<String> listViews(TableName table, String column) throws SQLException {
+        return readObjects("postgres/column-views", table.toSql(), column).stream()
+                .map(view -> view.suspendSql().substring(DROP_VIEW.length()))
+                .toList();
+    }
+
+    /** Creates the views on {@code column} again, and {@code view} with {@code targetColumn} in its place. */
+    void redirectView(TableName table, String column, String targetColumn, String view) throws SQLException {
+        runSuspended(
+                () -> {},
+                readObjects("postgres/column-views", table.toSql(), column).stream()
+                        .map(object -> object.suspendSql().equals(DROP_VIEW + view)
+                                ? new SuspendedObject(
+                                        object.suspendSql(),
+                                        object.restoreSql().replace(column, SqlText.quoteName(targetColumn)))
+                                : object)
+                        .toList());
+    }
+
+    private List<SuspendedObject> readObjects(String resource, Object... parameters) throws SQLException {
+        return session.queryList(
                 TABLE_TREE + SqlText.loadResource(resource),
                 result -> new SuspendedObject(result.getString(1), result.getString(2)),
                 parameters);
+    }
+
+    /** Runs {@code action} without the objects that the query in {@code resource} returns. */
+    private void runSuspended(SqlAction action, String resource, Object... parameters) throws SQLException {
+        runSuspended(action, readObjects(resource, parameters));
+    }
+
+    private void runSuspended(SqlAction action, List<SuspendedObject> objects) throws SQLException {
         for (SuspendedObject object : objects) {
             session.executeSql(object.suspendSql());
         }

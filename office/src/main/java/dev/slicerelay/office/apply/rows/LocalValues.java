@@ -245,6 +245,20 @@ public final class LocalValues {
         }
     }
 
+    /** Moves the entries whose key is {@code formerColumn} to the key of {@code table}, unless that has a newer entry. */
+    public void replaceKeyColumn(Table table, String formerColumn) throws SQLException {
+        String keyColumns = formatKeyColumns(table.getColumns(table.keyColumns()));
+        session.executeUpdate(
+                "UPDATE _slicerelay_local_value AS v SET key_columns = ?" + IN_GROUP
+                        + " AND NOT EXISTS (SELECT 1 FROM _slicerelay_local_value" + IN_GROUP
+                        + " AND row_key = v.row_key AND column_name = v.column_name)",
+                keyColumns,
+                table.getDisplayName(),
+                SqlText.quoteName(formerColumn),
+                table.getDisplayName(),
+                keyColumns);
+    }
+
     /** Entries that {@code target} already has belong to a former table of that name, and get a suffix. */
     private void moveGroup(Group source, Group target) throws SQLException {
         if (session.hasRows(

@@ -282,6 +282,23 @@ final class SqliteSchemaStatements extends SchemaStatements {
     /** Later inserts omit the column, and would store its initial value. */
     @Override
     public void clearColumn(TableName table, String columnName) throws SQLException {
+        runWithoutTriggers(
+                table, () -> runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName)));
+        SqliteTableDefinition definition = readDefinition(table);
+        definition.removeDefault(columnName);
+        writeDefinitions(Map.of(table, definition));
+    }
+
+    @Override
+    public void emptyTable(TableName table) throws SQLException {
+        RollbackTriggers triggers = new RollbackTriggers(session);
+        triggers.replaceTriggers();
+        super.emptyTable(table);
+        triggers.restoreTriggers();
+    }
+
+    @Override
+    protected void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
         List<Map.Entry<String, String>> triggers = session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
                 result -> Map.entry(result.getString(1), result.getString(2)),
@@ -289,13 +306,28 @@ final class SqliteSchemaStatements extends SchemaStatements {
         for (Map.Entry<String, String> trigger : triggers) {
             session.executeSql("DROP TRIGGER " + SqlText.quoteName(trigger.getKey()));
         }
-        runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName));
+        action.run();
         for (Map.Entry<String, String> trigger : triggers) {
             session.executeSql(trigger.getValue());
         }
-        SqliteTableDefinition definition = readDefinition(table);
-        definition.removeDefault(columnName);
-        writeDefinitions(Map.of(table, definition));
+    }
+
+    @Override
+    public List<String> listViews(TableName table, String temporaryName) throws SQLException {
+        return session.queryList(
+                "SELECT name FROM sqlite_schema WHERE type = 'view' AND instr(sql, ?)",
+                result -> result.getString(1),
+                SqlText.quoteName(temporaryName));
+    }
+
+    @Override
+    public void redirectView(TableName table, String temporaryName, String targetName, String view)
+            throws SQLException {
+        editSchema(() -> session.executeUpdate(
+                "UPDATE sqlite_schema SET sql = replace(sql, ?, ?) WHERE type = 'view' AND name = ?",
+                SqlText.quoteName(temporaryName),
+                SqlText.quoteName(targetName),
+                view));
     }
 
     @Override
@@ -317,9 +349,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     private void writeDefinitions(Map<TableName, SqliteTableDefinition> definitions) throws SQLException {
-        long version = dialect.readCatalogVersion();
-        session.executeSql("PRAGMA writable_schema = ON");
-        try {
+        editSchema(() -> {
             for (Map.Entry<TableName, SqliteTableDefinition> entry : definitions.entrySet()) {
                 // Compiling the statement proves that the edited text is valid before it is stored.
                 session.getConnection()
@@ -330,6 +360,14 @@ final class SqliteSchemaStatements extends SchemaStatements {
                         entry.getValue().formatStatement(entry.getKey()),
                         entry.getKey().name());
             }
+        });
+    }
+
+    private void editSchema(SqlAction edit) throws SQLException {
+        long version = dialect.readCatalogVersion();
+        session.executeSql("PRAGMA writable_schema = ON");
+        try {
+            edit.run();
             session.executeSql("PRAGMA schema_version = " + (version + 1));
         } finally {
             session.executeSql("PRAGMA writable_schema = RESET");

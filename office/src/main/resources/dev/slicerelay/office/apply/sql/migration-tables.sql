@@ -7,3 +7,19 @@ CREATE TABLE _slicerelay_orphan (
     row_key BYTEA NOT NULL,
     PRIMARY KEY (table_index, row_key)
 );
+
+-- The local views that have followed the rename of a column.
+CREATE TABLE _slicerelay_renamed_column (
+    table_id BIGINT NOT NULL,
+    column_id INTEGER NOT NULL,
+    former_name TEXT NOT NULL,
+    view_name TEXT NOT NULL,
+    PRIMARY KEY (table_id, column_id, former_name, view_name)
+);
+
+-- The local tables with rows whose parents did not return after a change of key.
+CREATE TABLE _slicerelay_orphaned_table (
+    table_namespace TEXT NOT NULL,
+    table_name TEXT NOT NULL,
+    PRIMARY KEY (table_namespace, table_name)
+);

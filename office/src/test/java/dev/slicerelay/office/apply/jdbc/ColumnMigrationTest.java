@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
+import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -200,6 +202,79 @@ class ColumnMigrationTest extends OfficeTestBase {
                 .containsExactly("s1");
     }
 
+    @Test
+    void localDataStaysWithItsRowWhenAKeyThatTheOfficeNeverReceivedRenumbersIt() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        office.addRefusal("item", "DELETE", "old.id = 2");
+        selectSchema("article: old_id integer; size integer; id bigint key");
+
+        office.reconcileRows("article|1|1|2", "article|2|2|3", "article|null|1|1");
+
+        checkRenumberedRows("article");
+        office.deliverChanges("-article|2");
+        assertThat(office.listExceptions()).containsExactly("RETAINED article|2");
+    }
+
+    @Test
+    void localDataStaysWithItsRowWhenAReceivedColumnRenumbersIt() throws SQLException {
+        loadReferencedItems("item: id integer; new_id bigint");
+        office.reconcileRows("item|1|2", "item|2|3");
+        selectSchema("item: old_id integer; id bigint key");
+
+        office.reconcileRows("item|1|2", "item|2|3", "item|null|1");
+
+        checkRenumberedRows("item");
+    }
+
+    private void checkRenumberedRows(String table) throws SQLException {
+        assertThat(office.queryRows("SELECT id, shelf, item_id FROM " + table + " LEFT JOIN note ON item_id = old_id"))
+                .containsExactlyInAnyOrder("1|null|null", "2|s1|1", "3|s2|null");
+    }
+
+    @Test
+    void savedValueDoesNotMatchARenumberedKeyOfTheSameName() throws SQLException {
+        loadReferencedItems("item: id integer; new_id bigint");
+        office.executeSql("DROP TABLE note");
+        office.reconcileRows("item|1|7");
+        selectSchema("item: id#2 bigint");
+
+        office.reconcileRows("item|7", "item|2");
+
+        assertThat(office.queryRows("SELECT id, shelf FROM item ORDER BY id")).containsExactly("2|null", "7|s1");
+    }
+
+    @Test
+    void viewAndSavedValueFollowAWiderKeyThroughSeveralMigrations() throws SQLException {
+        loadReferencedItems("item: id integer; wide_id bigint");
+        office.executeSql("CREATE VIEW shelves AS SELECT id, shelf FROM item");
+        selectSchema("item: old_id integer; wide_id bigint");
+        office.reconcileRows("item|1|1");
+        selectSchema("item: old_id integer; id bigint key");
+        office.reconcileRows("item|1|1", "item|null|3");
+        assertThat(office.queryRows("SELECT id FROM shelves ORDER BY id")).containsExactly("1", "3");
+        selectSchema("item: id#2 bigint");
+
+        office.reconcileRows("item|2");
+
+        checkReferencedItem("id");
+    }
+
+    @Test
+    void viewReturnsToItsColumnNameWhenTheSwappedColumnIsDropped() throws SQLException {
+        selectSchema("item: id integer; cost integer; new_cost bigint");
+        office.reconcileRows("item|1|5|500");
+        office.executeSql("CREATE VIEW costs AS SELECT id, cost FROM item");
+        selectSchema("item: id integer; old_cost integer; cost bigint");
+        office.reconcileRows("item|1|5|500");
+        office.executeSql("CREATE VIEW both_costs AS SELECT old_cost, cost FROM item");
+        selectSchema("item: id integer; cost#3 bigint");
+
+        assertThat(office.reconcileRows("item|1|500")).isZero();
+
+        assertThat(office.queryRows("SELECT id, cost FROM costs")).containsExactly("1|500");
+        assertThat(office.queryRows("SELECT * FROM both_costs")).containsExactly("null|500");
+    }
+
     private void loadReferencedItems(String table) throws SQLException {
         selectSchema(table);
         office.reconcileRows("item|1|1", "item|2|2");
@@ -241,6 +316,17 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT * FROM note")).containsExactly("1|1", "2|2");
         assertThat(office.listExceptions()).containsExactly("RETAINED item|b");
+        assertThat(office.getDatabase().getReport().warnings())
+                .singleElement()
+                .asString()
+                .contains("Table note");
+        office.restartOffice();
+        assertThat(office.getDatabase().getReport().warnings()).hasSize(1);
+        office.executeSql("DELETE FROM note WHERE item_id = 1");
+        Polling.waitUntil(
+                "the warning has ended",
+                Duration.ofMinutes(5),
+                () -> office.getDatabase().getReport().warnings().isEmpty());
     }
 
     @Test

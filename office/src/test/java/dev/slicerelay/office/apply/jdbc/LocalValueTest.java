@@ -174,6 +174,8 @@ class LocalValueTest extends OfficeTestBase {
                 "UPDATE product SET note = 'mine'",
                 "DROP TABLE _slicerelay_local_value",
                 "DROP TABLE _slicerelay_orphan",
+                "DROP TABLE _slicerelay_orphaned_table",
+                "DROP TABLE _slicerelay_renamed_column",
                 "ALTER TABLE _slicerelay_schema DROP COLUMN local_definition",
                 "UPDATE _slicerelay_state SET format_version = 1");
         office.restartOffice();
