@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * equals that of SQL. On any doubt the merge commits nothing and is declined. Not thread-safe.
  */
 public final class PageMerger {
-    private static final long SORT_MEMORY_BYTES = 12L * 1024 * 1024;
+    private static final long SORT_MEMORY_BYTES = 6L * 1024 * 1024;
 
     private final Dialect dialect;
     private final StateTables stateTables;

@@ -6,13 +6,15 @@ import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
 import java.util.List;
 
-/** Visits the leading fields of the added or of the removed entries. It skips values with a NULL, and repeated integers. */
+/** Visits the leading fields of the added or of the removed entries. It skips values with a NULL, and repeated values. */
 final class ValueCursor {
     private final ChangeCursor changes;
     private final int fieldCount;
     private final boolean isRemoval;
     private final RecordReader entry = new RecordReader();
     private final RecordReader key = new RecordReader();
+    private final RecordReader previousEntry = new RecordReader();
+    private byte[] previousBytes = new byte[0];
     private boolean isInteger;
     private long integerValue;
 
@@ -33,7 +35,7 @@ final class ValueCursor {
                     integerValue = changes.getIntegerValue();
                     return true;
                 }
-            } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount)) {
+            } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount) && rememberValue()) {
                 isInteger = false;
                 return true;
             }
@@ -41,22 +43,37 @@ final class ValueCursor {
         return false;
     }
 
+    /** Returns false if the entry has the value that was last remembered. */
+    private boolean rememberValue() throws IOException {
+        if (previousBytes.length > 0 && Fields.hasIdenticalPrefix(entry, previousEntry, fieldCount)) {
+            return false;
+        }
+        if (previousBytes.length < entry.getLength()) {
+            previousBytes = new byte[entry.getLength()];
+        }
+        System.arraycopy(entry.getBytes(), entry.getOffset(), previousBytes, 0, entry.getLength());
+        previousEntry.wrapRecord(previousBytes, 0, entry.getLength());
+        return true;
+    }
+
+    private RecordReader readEntry() throws IOException {
+        return isInteger ? Fields.readChange(changes, entry) : entry;
+    }
+
     /** Compares the value with the key of a change to the table {@code tree}. Only an integer can equal a rowid. */
     int compareToKey(ChangeCursor change, TreeLayout tree) throws IOException {
         if (tree.isKeyedByRowid()) {
             return isInteger ? Long.compare(integerValue, change.getRowid()) : 1;
         }
-        return tree.order()
-                .compareRecords(Fields.readChange(changes, entry), Fields.readChange(change, key), fieldCount);
+        return tree.order().compareRecords(readEntry(), Fields.readChange(change, key), fieldCount);
     }
 
     /** Returns the value, which consists of {@code fields}, as a record in the order of {@code targetFields}. */
     RecordReader reorderFields(List<Integer> fields, List<Integer> targetFields) throws IOException {
-        Fields.readChange(changes, entry);
         RecordWriter writer = new RecordWriter();
         writer.startRecord();
         for (Integer field : targetFields) {
-            writer.appendField(entry, fields.indexOf(field));
+            writer.appendField(readEntry(), fields.indexOf(field));
         }
         return Fields.finishRecord(writer, key);
     }

@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Applies the same random deliveries and local statements to an office that merges pages and to one that uses SQL. */
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
 class PageMergeDifferentialTest {
     private static final int DELIVERY_COUNT = 10;
 

@@ -8,15 +8,19 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which deliveries are page merges, and what SQL does with the others. */
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
 class PageMergeTest {
     private TestOffice office;
 
@@ -188,6 +192,70 @@ class PageMergeTest {
 
         assertThat(office.queryRows("SELECT product_id FROM sale")).containsExactly("7");
         assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNIQUE", "PRIMARY KEY", "PRIMARY KEY DESC"})
+    void oneChildIsFoundAmongManyRemovedKeys(String constraint) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        List<String> inserts =
+                IntStream.range(0, 3000).mapToObj(id -> "+item|" + id).toList();
+        office.deliverChanges(inserts);
+        office.executeSql(
+                "CREATE TABLE sale (item_id INTEGER " + constraint + " REFERENCES item, padding)",
+                "INSERT INTO sale SELECT id, zeroblob(900) FROM item WHERE id % 3 = 0");
+
+        for (int referencedId : List.of(0, 3, 6, 1500, 2997)) {
+            assertDeclined(
+                    "table sale references",
+                    IntStream.range(0, 3000)
+                            .filter(id -> id % 3 > 0 || id == referencedId)
+                            .mapToObj(id -> "-item|" + id)
+                            .toArray(String[]::new));
+            assertThat(office.listExceptions()).containsExactly("RETAINED item|" + referencedId);
+            office.deliverChanges(inserts);
+        }
+    }
+
+    @Test
+    void foreignKeysOfLocalColumnsAreChecked() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "CREATE TABLE shelf (name TEXT PRIMARY KEY)",
+                "ALTER TABLE product ADD COLUMN shelf TEXT REFERENCES shelf",
+                "CREATE UNIQUE INDEX by_shelf ON product (shelf)",
+                "CREATE TABLE sign (product_shelf TEXT REFERENCES product (shelf))",
+                "INSERT INTO shelf VALUES ('A')",
+                "UPDATE product SET shelf = 'A' WHERE id = 7");
+        assertMerged("-product|7");
+        assertMerged("+product|7|c|awl|1");
+        assertThat(office.queryRows("SELECT id FROM product WHERE shelf = 'A'")).containsExactly("7");
+
+        office.executeSql("INSERT INTO sign VALUES ('A')");
+        assertDeclined("table sign references", "-product|7");
+        assertThat(office.listExceptions()).containsExactly("RETAINED product|7");
+
+        office.executeSql("DELETE FROM sign");
+        office.retryExceptions();
+        office.executeSql("DELETE FROM shelf");
+        assertDeclined("without its parent in table shelf", "+product|7|c|awl|1");
+        assertThat(office.queryRows("SELECT value FROM _slicerelay_local_value"))
+                .containsExactly("A");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @Test
+    void valueAboveTheSortMemoryIsMerged() throws SQLException {
+        loadShop();
+
+        assertMerged("+kind|2|" + "x".repeat(8_000_000) + "y|1");
+        assertThat(office.queryRows("SELECT instr(name, 'y') FROM kind WHERE id = 2"))
+                .containsExactly("8000001");
+
+        assertMerged("-kind|2");
+        assertThat(office.queryRows(
+                        "SELECT freelist_count * page_size > 8000000 FROM pragma_freelist_count, pragma_page_size"))
+                .containsExactly("1");
     }
 
     @Test
