@@ -91,7 +91,7 @@ final class DeliveryPlanner {
 
     /** Plans the changes after {@code cursor}, or a reconciliation if the ledger no longer has them. */
     Work planCatchUp(Position from, Position cursor) {
-        Plan plan = generation.ledger().planCatchUp(officeId, cursor, false);
+        Plan plan = generation.ledger().planCatchUp(officeId, cursor);
         return plan == null
                 ? createPartialReconciliation(from)
                 : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);

@@ -1,77 +1,74 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.OmittedRows;
+import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Keeps a plan that is older than the office's connection from sending what has since left its slice.
  *
- * <p>A row that left or changed is dropped; the catch-up that follows the plan sends it again or deletes it. If the office
- * never got the row, that delete is dropped too, because it would reveal the key.
+ * <p>A row that left or changed is omitted. The catch-up that follows the plan gets the ids of those rows. It sends them if they
+ * are in the slice by then, and does not delete one that the office never got, because that would reveal its key.
  */
 final class ResumeFilter {
-    private static final int NOT_SENT = Integer.MAX_VALUE;
-
     private final Ledger ledger;
     private final String officeId;
-    private final Map<TableKey, DroppedInsert> droppedInserts = new HashMap<>();
+    private final List<Omission> omissions = new ArrayList<>();
 
-    /** The indexes of the chunk that dropped an insert, and of the first later chunk that sent the row. */
-    private record DroppedInsert(int droppedIndex, int sentIndex) {}
-
-    private record TableKey(int table, ByteBuffer key) {}
+    private record Omission(Plan plan, int chunkIndex, OmittedRows rows) {}
 
     ResumeFilter(Ledger ledger, String officeId) {
         this.ledger = ledger;
         this.officeId = officeId;
     }
 
-    boolean hasDroppedInserts() {
-        return !droppedInserts.isEmpty();
-    }
-
     /** Records that the office did not receive the chunks from {@code chunkIndex} on. */
     void rewindTo(int chunkIndex) {
-        droppedInserts.values().removeIf(insert -> insert.droppedIndex() >= chunkIndex);
-        droppedInserts.replaceAll((_, insert) ->
-                insert.sentIndex() < chunkIndex ? insert : new DroppedInsert(insert.droppedIndex(), NOT_SENT));
+        omissions.removeIf(omission -> omission.chunkIndex() >= chunkIndex);
     }
 
-    /** Returns the entries to send in chunk {@code chunkIndex}. {@code staleHorizon} is the plan's target if it is stale. */
+    List<OmittedRows> listOmittedRows(Plan plan) {
+        return omissions.stream()
+                .filter(omission -> omission.plan().equals(plan))
+                .map(Omission::rows)
+                .toList();
+    }
+
+    /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. */
     List<RowGroup.Entry> filterEntries(
-            RowGroup group, List<RowGroup.Entry> entries, int chunkIndex, OptionalLong staleHorizon) {
+            Plan plan, RowGroup group, int firstRow, List<RowGroup.Entry> entries, int chunkIndex) {
+        if (group.operation() == Operation.DELETE) {
+            return entries;
+        }
         Table table = ledger.getSchema().getTable(group.table());
         RowReader reader = new RowReader(table.columns());
+        List<RowGroup.Reference> references = group.readReferences(firstRow, 1);
         List<RowGroup.Entry> kept = new ArrayList<>();
-        for (RowGroup.Entry entry : entries) {
-            byte[] key = group.operation() == Operation.DELETE
-                    ? entry.image()
-                    : RowWriter.encodeKey(table, reader.wrap(entry.image()));
-            TableKey tableKey = new TableKey(group.table(), ByteBuffer.wrap(key));
-            DroppedInsert dropped = droppedInserts.get(tableKey);
-            if (group.operation() == Operation.DELETE) {
-                if (dropped == null || dropped.sentIndex() != NOT_SENT) {
-                    kept.add(entry);
-                }
-            } else if (staleHorizon.isEmpty()
-                    || ledger.isRowCurrent(officeId, group.table(), key, staleHorizon.getAsLong())) {
-                kept.add(entry);
-                if (dropped != null && dropped.sentIndex() == NOT_SENT) {
-                    droppedInserts.put(tableKey, new DroppedInsert(dropped.droppedIndex(), chunkIndex));
-                }
-            } else if (group.operation() == Operation.INSERT) {
-                droppedInserts.put(tableKey, new DroppedInsert(chunkIndex, NOT_SENT));
+        RoaringBitmap omittedRows = new RoaringBitmap();
+        for (int index = 0; index < entries.size(); index++) {
+            byte[] key =
+                    RowWriter.encodeKey(table, reader.wrap(entries.get(index).image()));
+            if (ledger.isRowCurrent(
+                    officeId, group.table(), key, plan.getTarget().horizon())) {
+                kept.add(entries.get(index));
+            } else {
+                omittedRows.add(
+                        ledger.getImages().getRowId(references.get(index).address()));
             }
+        }
+        if (!omittedRows.isEmpty()) {
+            omittedRows.runOptimize();
+            omittedRows.trim();
+            omissions.add(
+                    new Omission(plan, chunkIndex, new OmittedRows(group.table(), group.operation(), omittedRows)));
         }
         return kept;
     }

@@ -7,7 +7,6 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * One delivery being sent: a cursor over a plan. One thread uses it at a time, and it outlives a broken connection.
@@ -122,7 +121,8 @@ final class Transfer implements AutoCloseable {
 
     /** Appends the changes since the last plan, or returns false if the ledger cannot give them. */
     boolean appendCatchUp() {
-        Plan plan = generation.ledger().planCatchUp(officeId, getTarget(), true);
+        Plan plan =
+                generation.ledger().planContinuation(officeId, getTarget(), filter.listOmittedRows(plans.getLast()));
         if (plan == null) {
             return false;
         }
@@ -191,11 +191,10 @@ final class Transfer implements AutoCloseable {
         ChunkEncoder encoder = generation.encoder();
         Chunk chunk;
         int rowCount;
-        if (isStale() || filter.hasDroppedInserts()) {
+        if (isStale()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
-            OptionalLong staleHorizon = isStale() ? OptionalLong.of(getTarget().horizon()) : OptionalLong.empty();
             chunk = encoder.encodeEntries(
-                    group, filter.filterEntries(group, entries, cursors.size() - 1, staleHorizon));
+                    group, filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1));
             rowCount = entries.size();
         } else {
             chunk = encoder.encodeGroup(group, cursor.row());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.RowImages;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,7 +33,7 @@ final class CatchUp {
     private final DifferenceSink sink;
     private final Map<Integer, Upserts> upsertsByTable = new TreeMap<>();
 
-    /** The disjoint sets of the view's rows to send. */
+    /** The disjoint sets of the rows to send if they are in the view. */
     private record Upserts(RoaringBitmap inserts, RoaringBitmap updates) {}
 
     /** {@code history} ends at the horizon of {@code view}. */
@@ -45,12 +46,12 @@ final class CatchUp {
     /**
      * Writes the difference, or returns false if the log cannot give it; the sink's content is then meaningless.
      *
-     * @param resendRegained whether to include unchanged rows that left the slice and came back
+     * @param omittedRows how the office's rows differ from its slice at the old horizon, in tables that are not skipped
      */
-    boolean writeDifference(BitSet skippedTables, boolean resendRegained) {
-        Map<Integer, OfficeHistory.TableMoves> moves =
-                history.computeMoves(skippedTables, resendRegained).orElse(null);
-        if (moves == null) {
+    boolean writeDifference(BitSet skippedTables, List<OmittedRows> omittedRows) {
+        Map<Integer, RoaringBitmap> toggledRows =
+                history.computeToggledRows(skippedTables).orElse(null);
+        if (toggledRows == null) {
             return false;
         }
         int tableCount = view.getSchema().tables().size();
@@ -59,8 +60,17 @@ final class CatchUp {
                 table = skippedTables.nextClearBit(table + 1)) {
             upsertsByTable.put(table, findWrittenRows(table));
         }
+        for (OmittedRows omitted : omittedRows) {
+            if (omitted.operation() == Operation.INSERT) {
+                toggledRows
+                        .computeIfAbsent(omitted.table(), _ -> new RoaringBitmap())
+                        .xor(omitted.rows());
+            } else {
+                requireNonNull(upsertsByTable.get(omitted.table())).updates().or(omitted.rows());
+            }
+        }
         Map<Integer, RoaringBitmap> lostRows = new HashMap<>();
-        moves.forEach((table, tableMoves) -> lostRows.put(table, applyMoves(table, tableMoves)));
+        toggledRows.forEach((table, rows) -> lostRows.put(table, applyMoves(table, rows)));
         lostRows.values().removeIf(RoaringBitmap::isEmpty);
         if (!history.scanKeys(lostRows, this::writeLostKeys)) {
             return false;
@@ -87,16 +97,14 @@ final class CatchUp {
         return upserts;
     }
 
-    /** Adds the gained and the regained rows to the table's upserts, and returns the lost rows. */
-    private RoaringBitmap applyMoves(int table, OfficeHistory.TableMoves moves) {
+    /** Adds the gained rows to the table's inserts, and returns the lost rows. */
+    private RoaringBitmap applyMoves(int table, RoaringBitmap toggledRows) {
         Upserts upserts = requireNonNull(upsertsByTable.get(table));
         RoaringBitmap gainedRows = new RoaringBitmap();
-        scanRowsInView(
-                table, RoaringBitmap.andNot(moves.toggledRows(), upserts.inserts()), (row, _) -> gainedRows.add(row));
+        scanRowsInView(table, RoaringBitmap.andNot(toggledRows, upserts.inserts()), (row, _) -> gainedRows.add(row));
         upserts.inserts().or(gainedRows);
-        upserts.updates().or(moves.movedRows());
         upserts.updates().andNot(upserts.inserts());
-        return RoaringBitmap.andNot(moves.toggledRows(), gainedRows);
+        return RoaringBitmap.andNot(toggledRows, gainedRows);
     }
 
     private void writeLostKeys(int table, List<byte[]> keys) {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -196,9 +197,13 @@ public final class Ledger {
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
 
-    /** Makes the log durable up to the head. A checkpoint of the store at the same position needs it. */
-    public CompletableFuture<Void> flushLog() {
-        CompletableFuture<Runnable> sealed = recorded.thenApply(_ -> log.sealSegment());
+    /**
+     * Makes the log durable up to the head, which a checkpoint of the store at the same position needs.
+     *
+     * @param checkpointHorizon the horizon of the last complete checkpoint, from which the log can still be opened too
+     */
+    public CompletableFuture<Void> flushLog(long checkpointHorizon) {
+        CompletableFuture<Runnable> sealed = recorded.thenApply(_ -> log.prepareFlush(checkpointHorizon));
         recorded = sealed.thenRun(() -> {});
         return sealed.thenAcceptAsync(Runnable::run, options.fileExecutor());
     }
@@ -369,10 +374,8 @@ public final class Ledger {
     }
 
     private Optional<SharedScan> joinSharedScan() {
-        return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(new SharedScan(
-                getHead().horizon(),
-                options.nanoClock().getAsLong(),
-                options.getCacheBytes()))));
+        return sharedScan.updateAndGet(current -> current.or(() -> Optional.of(
+                new SharedScan(getHead().horizon(), options.nanoClock().getAsLong(), options.getCacheBytes()))));
     }
 
     /** Compares {@code view} with rows that this process can read. */
@@ -407,21 +410,26 @@ public final class Ledger {
         }
     }
 
-    /**
-     * Plans the net difference from {@code from} to the head, or returns null if the log cannot give it.
-     *
-     * @param resendRegained whether to include unchanged rows that left the slice and came back
-     */
-    public @Nullable Plan planCatchUp(String officeId, Position from, boolean resendRegained) {
+    /** Plans the net difference from {@code from} to the head, or returns null if the log cannot give it. */
+    public @Nullable Plan planCatchUp(String officeId, Position from) {
+        return planDifference(officeId, from, (view, builder) -> writeChanges(view, from, new BitSet(), builder));
+    }
+
+    /** As {@link #planCatchUp}, for an office that has received the plan for {@code from} without {@code omittedRows}. */
+    public @Nullable Plan planContinuation(String officeId, Position from, List<OmittedRows> omittedRows) {
+        return planDifference(
+                officeId,
+                from,
+                (view, builder) -> writeCatchUp(view, from.horizon(), new BitSet(), omittedRows, builder));
+    }
+
+    private @Nullable Plan planDifference(String officeId, Position from, BiPredicate<SliceView, PlanBuilder> writer) {
         if (!findTablesToCompare(from).isEmpty()) {
             return null;
         }
         try (SliceView view = openView(officeId);
                 PlanBuilder builder = createPlanBuilder()) {
-            boolean isWritten = resendRegained
-                    ? writeCatchUp(view, from.horizon(), new BitSet(), true, builder)
-                    : writeChanges(view, from, new BitSet(), builder);
-            return isWritten ? builder.buildPlan(view) : null;
+            return writer.test(view, builder) ? builder.buildPlan(view) : null;
         }
     }
 
@@ -430,9 +438,13 @@ public final class Ledger {
      * {@code sink} is then meaningless. It lacks some updates of the {@link #findTablesToCompare tables to compare}.
      */
     public boolean writeCatchUp(
-            SliceView view, long fromHorizon, BitSet skippedTables, boolean resendRegained, DifferenceSink sink) {
+            SliceView view,
+            long fromHorizon,
+            BitSet skippedTables,
+            List<OmittedRows> omittedRows,
+            DifferenceSink sink) {
         awaitLog();
-        return new CatchUp(view, createHistory(view, fromHorizon), sink).writeDifference(skippedTables, resendRegained);
+        return new CatchUp(view, createHistory(view, fromHorizon), sink).writeDifference(skippedTables, omittedRows);
     }
 
     private OfficeHistory createHistory(SliceView view, long fromHorizon) {
@@ -457,7 +469,7 @@ public final class Ledger {
                 }
             }
         }
-        return writeCatchUp(view, fromHorizon, skippedTables, false, sink);
+        return writeCatchUp(view, fromHorizon, skippedTables, List.of(), sink);
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -43,7 +43,7 @@ public final class PastSliceScanner implements DifferenceSink {
                 SpillBuffer storage = ledger.createSpillBuffer()) {
             PastSliceScanner scanner = new PastSliceScanner(consumer, storage);
             if (horizon < view.getPosition().horizon()
-                    && !ledger.writeCatchUp(view, horizon, new BitSet(), false, scanner)) {
+                    && !ledger.writeCatchUp(view, horizon, new BitSet(), List.of(), scanner)) {
                 return false;
             }
             ledger.detachView(view);

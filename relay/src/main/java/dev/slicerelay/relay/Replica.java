@@ -317,7 +317,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         nextCheckpointNanos = options.nanoClock().getAsLong() + checkpointInterval.toNanos();
         AtomicReference<Position> result = durablePosition;
         checkpoint = current.ledger()
-                .flushLog()
+                .flushLog(getDurablePosition().horizon())
                 .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> {
                     result.set(position);
                     checkpointWarnings = List.of();

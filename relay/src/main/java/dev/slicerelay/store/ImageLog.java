@@ -72,6 +72,11 @@ final class ImageLog implements RowImages, AutoCloseable {
     }
 
     @Override
+    public int getRowId(long address) {
+        return readRecord(address).row();
+    }
+
+    @Override
     public long getChangedHorizon(long address) {
         return readRecord(address).changedHorizon();
     }

@@ -16,6 +16,9 @@ public interface RowImages {
     /** Loads the start of each version into the cache, as a {@link Prefetcher} does. Overwrites {@code addresses}. */
     void prefetchImages(long[] addresses);
 
+    /** Returns the id that the row had while this version was current. */
+    int getRowId(long address);
+
     /** Returns the horizon of the batch that wrote this version. */
     long getChangedHorizon(long address);
 

@@ -145,7 +145,7 @@ public final class MirrorBenchmark {
 
     /** Waits for the membership log, which runs on another thread, and releases the horizons that it held. */
     private long awaitLog() {
-        requireNonNull(ledger).flushLog().join();
+        requireNonNull(ledger).flushLog(0).join();
         return commitBatch();
     }
 

@@ -30,6 +30,16 @@ public final class MixedWorkload {
         }
     }
 
+    /** Updates every {@code stride}th row of the products, the prices and the customers' tables. */
+    public void updateRows(int stride) {
+        for (Entity entity : Entity.values()) {
+            boolean isUpdated = entity == Entity.PRODUCT || entity.compareTo(Entity.PRICE) >= 0;
+            for (long id = 0; isUpdated && id < data.getRowCount(entity); id += stride) {
+                mirror.upsertRow(entity.ordinal(), data.createRow(entity, id, ++version));
+            }
+        }
+    }
+
     void insertOrderLine(long product) {
         long id = data.getRowCount(Entity.ORDER_LINE) + ++version;
         mirror.upsertRow(

@@ -88,11 +88,15 @@ public final class CatchUpBenchmark {
                 data.moveList(mirror, minute / 720 % SyntheticFinvale.LARGE_LISTS, minute % 720 < 360);
             }
             commitBatch();
-            ledger.flushLog().join();
+            ledger.flushLog(0).join();
         }
         reopenLedger();
         measureReturn("long absence, with moves", start, SyntheticFinvale.LOSING_OFFICES, 10);
         measureReturn("long absence, uninvolved", start, FIRST_UNINVOLVED_OFFICE, 10);
+        workload.updateRows(16);
+        commitBatch();
+        reopenLedger();
+        measureReturn("long absence, no range of rows unchanged", start, FIRST_UNINVOLVED_OFFICE, 50);
     }
 
     private void commitBatch() {
@@ -103,7 +107,7 @@ public final class CatchUpBenchmark {
 
     /** Discards the recent batches, so that only the log has the history. */
     private void reopenLedger() throws IOException {
-        ledger.flushLog().join();
+        ledger.flushLog(0).join();
         ledger = openLedger();
         try (Stream<Path> files = Files.list(ledgerDirectory)) {
             System.out.printf(
@@ -134,7 +138,7 @@ public final class CatchUpBenchmark {
         long startNanos = getCpuNanos();
         long rowCount = 0;
         for (int office = firstOffice; office < firstOffice + officeCount; office++) {
-            try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), from, false))) {
+            try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), from))) {
                 rowCount += plan.getRowCount();
             }
         }

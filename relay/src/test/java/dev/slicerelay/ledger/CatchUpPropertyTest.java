@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Compares catch-ups with a model, under moves that are undone, repeated, and overlapped by deletes and by reused keys and row
@@ -44,6 +45,7 @@ class CatchUpPropertyTest {
     /** The rows at each horizon, from 1. */
     private final List<Map<Key, Version>> states = new ArrayList<>();
 
+    private final List<Map<Key, Integer>> rowIds = new ArrayList<>();
     private final Map<List<Integer>, Map<Key, Version>> slicesByOfficeAndHorizon = new HashMap<>();
     private RandomGenerator random = new SplittableRandom(0);
     private int officeCount;
@@ -78,7 +80,7 @@ class CatchUpPropertyTest {
             while (states.size() < BATCH_COUNT) {
                 commitBatch(mirror, ledger);
                 if (random.nextInt(8) == 0) {
-                    ledger.flushLog().join();
+                    ledger.flushLog(0).join();
                     ledger = openLedger(mirror, directory);
                 }
                 int office = random.nextInt(officeCount);
@@ -97,6 +99,11 @@ class CatchUpPropertyTest {
                 }
             }
         }
+        assertThat(rowIds.getLast().entrySet())
+                .as("a key that got another row id")
+                .anyMatch(row -> !rowIds.getFirst()
+                        .getOrDefault(row.getKey(), row.getValue())
+                        .equals(row.getValue()));
     }
 
     private Ledger openLedger(Mirror mirror, Path directory) throws IOException {
@@ -127,6 +134,7 @@ class CatchUpPropertyTest {
                         List.of(requireNonNull(rows.get(key)).encodeRow(key))));
         states.add(new HashMap<>(rows));
         mirror.commitBatch(new Position(1, 1, 0));
+        recordRowIds(mirror);
     }
 
     private void commitBatch(Mirror mirror, Ledger ledger) {
@@ -151,6 +159,7 @@ class CatchUpPropertyTest {
         Position position = new Position(1, states.size(), 0);
         ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
         ledger.releaseHorizons(mirror::releaseHorizons);
+        recordRowIds(mirror);
     }
 
     private void applyWrite(Mirror mirror, Key key) {
@@ -202,13 +211,35 @@ class CatchUpPropertyTest {
         });
     }
 
-    private void checkCatchUp(Ledger ledger, SliceView view, int office, int fromHorizon, boolean resendRegained) {
+    /** Removes some rows from {@code held} and gives others an old version, as a resumed transfer does. */
+    private List<OmittedRows> omitRows(Map<Key, Version> held, int horizon) {
+        List<OmittedRows> omittedRows = new ArrayList<>();
+        for (Key key : List.copyOf(held.keySet())) {
+            long choice = (key.id() + horizon) % 5;
+            if (choice < 2) {
+                held.compute(key, (_, _) -> choice == 0 ? null : new Version(0, 0, 0));
+                omittedRows.add(new OmittedRows(
+                        key.entity().ordinal(),
+                        choice == 0 ? Operation.INSERT : Operation.UPDATE,
+                        RoaringBitmap.bitmapOf(
+                                requireNonNull(rowIds.get(horizon - 1).get(key)))));
+            }
+        }
+        return omittedRows;
+    }
+
+    private void recordRowIds(Mirror mirror) {
+        rowIds.add(rows.keySet().stream()
+                .collect(Collectors.toMap(
+                        key -> key,
+                        key -> mirror.findRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id())))));
+    }
+
+    private void checkCatchUp(Ledger ledger, SliceView view, int office, int fromHorizon, boolean omitsRows) {
         int toHorizon = (int) view.getPosition().horizon();
-        Map<Key, Version> held = getSlice(office, fromHorizon);
+        Map<Key, Version> held = new HashMap<>(getSlice(office, fromHorizon));
         Map<Key, Version> slice = getSlice(office, toHorizon);
-        List<Map<Key, Version>> interimSlices = IntStream.range(fromHorizon, resendRegained ? toHorizon : 0)
-                .mapToObj(horizon -> getSlice(office, horizon))
-                .toList();
+        List<OmittedRows> omittedRows = omitsRows ? omitRows(held, fromHorizon) : List.of();
         OperationList expected = new OperationList(view.getImages());
         for (Key key : held.keySet()) {
             if (!slice.containsKey(key)) {
@@ -218,13 +249,12 @@ class CatchUpPropertyTest {
         slice.forEach((key, version) -> {
             if (!held.containsKey(key)) {
                 expected.addOperation(Operation.INSERT, key.entity().ordinal(), version.encodeRow(key));
-            } else if (!version.equals(held.get(key))
-                    || interimSlices.stream().anyMatch(interim -> !interim.containsKey(key))) {
+            } else if (!version.equals(held.get(key))) {
                 expected.addOperation(Operation.UPDATE, key.entity().ordinal(), version.encodeRow(key));
             }
         });
         OperationList actual = new OperationList(view.getImages());
-        assertThat(ledger.writeCatchUp(view, fromHorizon, new BitSet(), resendRegained, actual))
+        assertThat(ledger.writeCatchUp(view, fromHorizon, new BitSet(), omittedRows, actual))
                 .isTrue();
         assertThat(actual.getSortedOperations())
                 .as("office %d from horizon %d to %d", office, fromHorizon, toHorizon)

@@ -44,7 +44,7 @@ class UndoneMovesTest {
                 assertThat((long) changes.size()).isGreaterThan(LIST_ROW_COUNT);
                 ledger.appendBatch(position, changes, () -> {});
             }
-            ledger.flushLog().join();
+            ledger.flushLog(0).join();
             mirror.startCheckpoint().join();
         }
         String output = CommandResult.run(List.of(
@@ -66,7 +66,7 @@ class UndoneMovesTest {
                 .orElseThrow()) {
             Ledger ledger = openLedger(mirror, directory);
             for (int office = 0; office < OFFICE_COUNT; office++) {
-                try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), OFFICE_POSITION, false))) {
+                try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), OFFICE_POSITION))) {
                     System.out.println(plan.getRowCount());
                 }
             }

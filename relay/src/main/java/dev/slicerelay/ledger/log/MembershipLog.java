@@ -36,6 +36,12 @@ public final class MembershipLog {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipLog.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("\\d{16,}-\\p{XDigit}{16}\\.log");
 
+    /** A flush ends the open segment once it has this fraction of the size limit, because each file costs every reader. */
+    private static final int MIN_SIZE_DIVISOR = 8;
+
+    /** It also ends a segment that spans this fraction of the retention, so that old entries expire. */
+    private static final int MAX_SPAN_DIVISOR = 64;
+
     private final Path directory;
     private final long storeId;
     private final Options options;
@@ -45,8 +51,12 @@ public final class MembershipLog {
     /** The content of the sealed segments whose files are being written, by segment id. */
     private final Map<Long, SegmentBuffer> unwrittenBuffers = new ConcurrentHashMap<>();
 
+    /** The files of segments that stayed open after a flush. Only a restart reads them. */
+    private final List<MembershipSegment> flushedCopies = new ArrayList<>();
+
     private SegmentBuffer openBuffer = new SegmentBuffer();
     private long openAfterHorizon;
+    private long openAfterMicros;
     private long lastSegmentId;
     private Position position;
 
@@ -64,6 +74,7 @@ public final class MembershipLog {
         this.position = position;
         this.options = options;
         openAfterHorizon = position.horizon();
+        openAfterMicros = position.createdMicros();
         Set<Path> unusedFiles;
         try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
             unusedFiles = files.filter(file ->
@@ -96,7 +107,7 @@ public final class MembershipLog {
     /** Returns the buffer for the batch's next entries. If the open segment is full, it is written first. */
     SegmentBuffer prepareBuffer() {
         if (getOpenBuffer().getByteCount() >= options.segmentBytes()) {
-            sealOpenSegment(false).run();
+            sealOpenSegment(false, List.of()).run();
         }
         return getOpenBuffer();
     }
@@ -106,13 +117,30 @@ public final class MembershipLog {
     }
 
     /**
-     * Ends the open segment, and returns the task that writes it while the log is in use. After that task, the log can
-     * continue from a checkpoint at the current position.
+     * Returns the task that writes the entries so far while the log is in use. After that task, the log can be opened at the
+     * current position, and at {@code checkpointHorizon} if that was flushed.
      */
-    public synchronized Runnable sealSegment() {
-        return position.horizon() > openAfterHorizon || openBuffer.getByteCount() > 0
-                ? sealOpenSegment(true)
-                : () -> {};
+    public synchronized Runnable prepareFlush(long checkpointHorizon) {
+        if (position.horizon() == openAfterHorizon && openBuffer.getByteCount() == 0) {
+            return () -> {};
+        }
+        List<Path> obsoleteFiles = flushedCopies.stream()
+                .filter(copy -> copy.lastHorizon() != checkpointHorizon)
+                .map(MembershipSegment::file)
+                .toList();
+        flushedCopies.removeIf(copy -> copy.lastHorizon() != checkpointHorizon);
+        if (openBuffer.getByteCount() >= options.segmentBytes() / MIN_SIZE_DIVISOR
+                || position.createdMicros() - openAfterMicros >= getRetentionMicros() / MAX_SPAN_DIVISOR) {
+            return sealOpenSegment(true, obsoleteFiles);
+        }
+        MembershipSegment copy = describeOpenSegment(true);
+        SegmentBuffer buffer = openBuffer.copyBuffer();
+        flushedCopies.add(copy);
+        return () -> writeSegment(copy, buffer, obsoleteFiles);
+    }
+
+    private long getRetentionMicros() {
+        return TimeUnit.MICROSECONDS.convert(options.retention());
     }
 
     private boolean coversHorizon(long horizon) {
@@ -158,10 +186,10 @@ public final class MembershipLog {
         }
     }
 
-    private synchronized Runnable sealOpenSegment(boolean complete) {
+    private MembershipSegment describeOpenSegment(boolean complete) {
         long id = options.random().nextLong();
         Path file = directory.resolve(String.format(Locale.ROOT, "%016d-%016x.log", position.horizon(), id));
-        MembershipSegment segment = new MembershipSegment(
+        return new MembershipSegment(
                 file,
                 storeId,
                 id,
@@ -171,9 +199,14 @@ public final class MembershipLog {
                 complete,
                 position.createdMicros(),
                 List.copyOf(openGaps));
+    }
+
+    private synchronized Runnable sealOpenSegment(boolean complete, List<Path> obsoleteFiles) {
+        MembershipSegment segment = describeOpenSegment(complete);
+        long id = segment.id();
         SegmentBuffer buffer = openBuffer;
-        List<Path> expiredFiles = new ArrayList<>();
-        long expiryMicros = position.createdMicros() - TimeUnit.MICROSECONDS.convert(options.retention());
+        List<Path> expiredFiles = new ArrayList<>(obsoleteFiles);
+        long expiryMicros = position.createdMicros() - getRetentionMicros();
         while (!segments.isEmpty() && segments.getFirst().lastMicros() < expiryMicros) {
             expiredFiles.add(segments.removeFirst().file());
         }
@@ -182,6 +215,7 @@ public final class MembershipLog {
         openBuffer = new SegmentBuffer();
         openGaps.clear();
         openAfterHorizon = position.horizon();
+        openAfterMicros = position.createdMicros();
         lastSegmentId = id;
         return () -> {
             writeSegment(segment, buffer, expiredFiles);

@@ -19,47 +19,36 @@ public record OfficeHistory(MembershipLog log, int slot, long fromHorizon, long 
     /** A set operation copies a whole container, so fewer rows than this are applied one by one. */
     private static final int MIN_BULK_ROW_COUNT = 16;
 
-    /**
-     * The moves of one table's rows.
-     *
-     * @param toggledRows the rows that entered or left the slice in the end
-     * @param movedRows the rows that entered or left it at any time, if they were requested
-     */
-    public record TableMoves(RoaringBitmap toggledRows, RoaringBitmap movedRows) {
-        public TableMoves() {
-            this(new RoaringBitmap(), new RoaringBitmap());
-        }
-
-        private void addRows(RoaringBitmap rows, boolean collectsMovedRows) {
-            if (rows.getCardinality() < MIN_BULK_ROW_COUNT) {
-                rows.forEach((int row) -> toggledRows.flip(row));
-            } else {
-                toggledRows.xor(rows);
-            }
-            if (collectsMovedRows) {
-                movedRows.or(rows);
-            }
-        }
-    }
-
     /** Receives some keys of one table. */
     @FunctionalInterface
     public interface KeyConsumer {
         void accept(int table, List<byte[]> keys);
     }
 
-    /** Returns the moves by table, or nothing if the log lacks a part of the history, or the office was created or deleted. */
-    public Optional<Map<Integer, TableMoves>> computeMoves(BitSet skippedTables, boolean collectsMovedRows) {
-        Map<Integer, TableMoves> moves = new HashMap<>();
+    /**
+     * Returns by table the rows that entered or left the slice in the end. Returns nothing if the log lacks a part of the history,
+     * or if the office was created or deleted.
+     */
+    public Optional<Map<Integer, RoaringBitmap>> computeToggledRows(BitSet skippedTables) {
+        Map<Integer, RoaringBitmap> toggledRows = new HashMap<>();
         boolean isComplete = log.scanEntries(slot, fromHorizon, toHorizon, (entry, source) -> {
             int table = entry.rows().table();
             if (table != LoggedRows.OFFICE_TOGGLED && !skippedTables.get(table)) {
-                moves.computeIfAbsent(table, _ -> new TableMoves())
-                        .addRows(entry.readRows(source, fromHorizon), collectsMovedRows);
+                toggleRows(
+                        toggledRows.computeIfAbsent(table, _ -> new RoaringBitmap()),
+                        entry.readRows(source, fromHorizon));
             }
             return table != LoggedRows.OFFICE_TOGGLED;
         });
-        return isComplete ? Optional.of(moves) : Optional.empty();
+        return isComplete ? Optional.of(toggledRows) : Optional.empty();
+    }
+
+    private static void toggleRows(RoaringBitmap toggledRows, RoaringBitmap rows) {
+        if (rows.getCardinality() < MIN_BULK_ROW_COUNT) {
+            rows.forEach((int row) -> toggledRows.flip(row));
+        } else {
+            toggledRows.xor(rows);
+        }
     }
 
     /**

@@ -32,6 +32,19 @@ final class SegmentBuffer {
     private long blockBytes;
     private long partitionBytes;
 
+    synchronized SegmentBuffer copyBuffer() {
+        SegmentBuffer copy = new SegmentBuffer();
+        copy.blocks.putAll(blocks);
+        partitions.forEach((offices, partition) -> {
+            ByteWriter entries = new ByteWriter(partition.size());
+            entries.writeRaw(partition.getArray(), 0, partition.size());
+            copy.partitions.put(offices, entries);
+        });
+        copy.blockBytes = blockBytes;
+        copy.partitionBytes = partitionBytes;
+        return copy;
+    }
+
     synchronized long getByteCount() {
         return blockBytes + partitionBytes;
     }
