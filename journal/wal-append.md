@@ -41,6 +41,10 @@ One transaction of 2.4 GB, across the lock-byte page, took 53 ms for each 73 MB,
 process peaked at 79 MiB. The table of each page's frame spills to a file beyond 2 MiB, but SQLite's own mapping of the wal-index
 takes 4 MiB per GB of WAL, as it does after a load through SQL.
 
+Direct writes make a merge pay for rereading its own pages. In the first run on `fleet`, an office machine read 1.3 GB during a move, while
+references were still validated on the merged trees. Since they are validated beforehand, a replayed gainer reads nothing from the disk.
+A second large delivery before the checkpoint still reads the first one's frames: 87 MB for the inverse of that move.
+
 Not built: a thread that overlaps direct writes with the merge. A write in flight could land after an error had released the lock, and a
 machine in a move has other work for the core.
 
