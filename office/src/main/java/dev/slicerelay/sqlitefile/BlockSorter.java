@@ -4,10 +4,13 @@ import java.io.IOException;
 
 /**
  * Orders the changes of one block. A radix sort orders them by the leading bits in which their abbreviations differ,
- * and is repeated within each group of equal bits. Only changes with equal abbreviations are compared.
+ * and is repeated within each group of equal bits. Texts with a long common prefix continue with the bytes after
+ * it. Only the changes that remain tied are compared.
  */
 final class BlockSorter {
     private static final int KEY_BITS = 24;
+    private static final int MIN_SUFFIX_SORT_COUNT = 8;
+    private static final int MAX_SUFFIX_DEPTH = 8;
 
     private final ChangeBlock block;
     private final CellComparator comparator;
@@ -15,11 +18,14 @@ final class BlockSorter {
     /** The lower half of each element is an index in the block, and the upper half holds the bits being sorted. */
     private final long[] elements;
 
+    private final RecordReader firstKey = new RecordReader();
+    private final RecordReader otherKey = new RecordReader();
     private int keptCount;
+    private int suffixDepth;
 
-    BlockSorter(ChangeBlock block, CellComparator comparator, RadixSorter radixSorter) {
+    BlockSorter(ChangeBlock block, RadixSorter radixSorter) {
         this.block = block;
-        this.comparator = comparator;
+        comparator = new CellComparator(block.order);
         this.radixSorter = radixSorter;
         elements = radixSorter.reserveInput(block.count);
     }
@@ -91,6 +97,9 @@ final class BlockSorter {
         }
         boolean isAscending = ascendingEnd == toIndex;
         if (!isAscending) {
+            if (trySortBySuffixes(fromIndex, toIndex)) {
+                return;
+            }
             sortByComparison(fromIndex, toIndex, radixSorter.reserveScratch(toIndex - fromIndex));
         }
         for (int index = fromIndex; index < toIndex; index++) {
@@ -98,6 +107,38 @@ final class BlockSorter {
                 elements[keptCount++] = elements[index];
             }
         }
+    }
+
+    /** Sorts a range with equal abbreviations by temporary low keys, which skip the first field's common prefix. */
+    private boolean trySortBySuffixes(int fromIndex, int toIndex) throws IOException {
+        if (toIndex - fromIndex < MIN_SUFFIX_SORT_COUNT || suffixDepth == MAX_SUFFIX_DEPTH || !block.order.isIndex()) {
+            return false;
+        }
+        block.wrapKey((int) elements[fromIndex], firstKey, 1);
+        if (firstKey.getSerialType(0) < SerialTypes.EMPTY_BLOB) {
+            return false;
+        }
+        int commonLength = Integer.MAX_VALUE;
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            block.wrapKey((int) elements[index], otherKey, 1);
+            commonLength = Math.min(commonLength, block.order.findCommonLength(firstKey, otherKey));
+        }
+        if (commonLength == firstKey.getFieldLength(0)) {
+            return false;
+        }
+        long lowKey = block.lowKeys[(int) elements[fromIndex]];
+        for (int index = fromIndex; index < toIndex; index++) {
+            block.wrapKey((int) elements[index], otherKey, 1);
+            block.lowKeys[(int) elements[index]] = block.order.abbreviateSuffix(otherKey, commonLength);
+        }
+        int firstRank = keptCount;
+        suffixDepth++;
+        sortRange(fromIndex, toIndex, true);
+        suffixDepth--;
+        for (int rank = firstRank; rank < keptCount; rank++) {
+            block.lowKeys[getChangeIndex(rank)] = lowKey;
+        }
+        return true;
     }
 
     /** A stable merge sort. */

@@ -1,11 +1,15 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Compares cells by their abbreviations, and reads their records only where those do not decide. */
 final class CellComparator {
+    private static final int UNDECIDED = Integer.MIN_VALUE;
+
     private final KeyOrder order;
     private final int keyFieldCount;
+
     /** 1 in an index, where an odd abbreviation is inexact. */
     private final long indexBit;
     /** 1 if a key has more fields than an abbreviation covers. */
@@ -48,9 +52,50 @@ final class CellComparator {
         if (fieldCount == 2 && KeyOrder.isExact(highKey | lowKey)) {
             return 0;
         }
+        int result = compareFirstDifference(left, leftIndex, right, rightIndex, fieldCount);
+        if (result != UNDECIDED) {
+            return result;
+        }
         left.wrapKey(leftIndex, leftReader, fieldCount);
         right.wrapKey(rightIndex, rightReader, fieldCount);
         return order.compareRecords(leftReader, rightReader, fieldCount);
+    }
+
+    /**
+     * Compares cells with identical headers by their first different byte, or returns {@link #UNDECIDED}. The headers
+     * were checked when the keys were abbreviated.
+     */
+    private int compareFirstDifference(CellList left, int leftIndex, CellList right, int rightIndex, int fieldCount) {
+        byte[] bytes = left.bytes;
+        int start = left.getCellOffset(leftIndex);
+        int rightStart = right.getCellOffset(rightIndex);
+        int length = Math.min(left.getLocalCellSize(leftIndex), right.getLocalCellSize(rightIndex));
+        int mismatch = Arrays.mismatch(bytes, start, start + length, right.bytes, rightStart, rightStart + length);
+        int equalEnd = start + (mismatch < 0 ? length : mismatch);
+        int headerOffset = Encoding.skipVarint(bytes, start);
+        int fieldOffset = headerOffset + (int) Encoding.readVarint(bytes, headerOffset);
+        if (fieldOffset > equalEnd) {
+            return UNDECIDED;
+        }
+        int typeOffset = headerOffset;
+        for (int field = 0; field < fieldCount; field++) {
+            typeOffset = Encoding.skipVarint(bytes, typeOffset);
+            int type = (int) Encoding.readVarint(bytes, typeOffset);
+            int fieldEnd = fieldOffset + SerialTypes.getSize(type);
+            if (fieldEnd > equalEnd) {
+                boolean isInteger = SerialTypes.isInteger(type);
+                boolean isBytewise = type >= SerialTypes.EMPTY_BLOB && order.getCollation(field) == Collation.BINARY;
+                if (mismatch < 0 || !(isInteger || isBytewise)) {
+                    return UNDECIDED;
+                }
+                // The first byte of an integer is signed.
+                int mask = (isInteger && equalEnd == fieldOffset) ? -1 : 255;
+                int difference = (bytes[equalEnd] & mask) - (right.bytes[rightStart + mismatch] & mask);
+                return order.isDescending(field) ? -difference : difference;
+            }
+            fieldOffset = fieldEnd;
+        }
+        return 0;
     }
 
     /**

@@ -42,6 +42,11 @@ abstract class CellList {
         return order.isIndex() ? offset : Encoding.skipVarint(bytes, offset);
     }
 
+    /** Returns the size of a cell without its link to an overflow page. */
+    int getLocalCellSize(int index) {
+        return getCellSize(index);
+    }
+
     /** Points {@code reader} at the first {@code fieldCount} fields of an index entry. */
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
         reader.wrapKey(bytes, getPayloadOffset(index), getPayloadSize(index), fieldCount);

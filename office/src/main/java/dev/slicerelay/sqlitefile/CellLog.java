@@ -84,7 +84,10 @@ final class CellLog extends ChangeLog {
 
     /** Writes a run for each group of blocks that fits in memory. */
     private void sortBlocks(int fromIndex, int toIndex) throws IOException {
-        ChangeBlock group = new ChangeBlock(order);
+        if (fromIndex == toIndex) {
+            return;
+        }
+        ChangeBlock group = space.createSortBlock(order);
         for (int start = fromIndex, end = fromIndex; start < toIndex; start = end) {
             int changeCount = 0;
             int byteCount = 0;
@@ -108,7 +111,7 @@ final class CellLog extends ChangeLog {
     }
 
     private void writeRun(ChangeBlock group) throws IOException {
-        BlockSorter sorter = new BlockSorter(group, comparator, space.radixSorter);
+        BlockSorter sorter = new BlockSorter(group, space.radixSorter);
         int keptCount = sorter.sortBlock();
         hasDroppedChanges |= keptCount < group.count;
         RunWriter writer = new RunWriter(space, order);
@@ -123,7 +126,7 @@ final class CellLog extends ChangeLog {
         if (comparator.isStrictlyAscending(buffer)) {
             return;
         }
-        BlockSorter sorter = new BlockSorter(buffer, comparator, space.radixSorter);
+        BlockSorter sorter = new BlockSorter(buffer, space.radixSorter);
         int keptCount = sorter.sortBlock();
         hasDroppedChanges |= keptCount < buffer.count;
         ChangeBlock sorted = new ChangeBlock(order);

@@ -54,7 +54,7 @@ final class ChangeBlock extends CellList {
         if (byteCount > bounds[count]) {
             int usedCount = getByteCount();
             int requiredCount = Math.addExact(usedCount, byteCount);
-            byte[] grown = new byte[Math.max(requiredCount + Math.min(byteCount, 1024), 2 * usedCount)];
+            byte[] grown = new byte[Math.max(requiredCount + Math.min(byteCount / 8, 1 << 18), 2 * usedCount)];
             int shift = grown.length - bytes.length;
             System.arraycopy(bytes, bounds[count], grown, bounds[count] + shift, usedCount);
             bytes = grown;

@@ -81,6 +81,10 @@ final class Encoding {
 
     /** Returns the offset after the varint. */
     static int skipVarint(byte[] bytes, int offset) {
+        return bytes[offset] >= 0 ? offset + 1 : skipLongVarint(bytes, offset);
+    }
+
+    private static int skipLongVarint(byte[] bytes, int offset) {
         int index = offset;
         while (bytes[index] < 0 && index - offset < MAX_VARINT_SIZE - 1) {
             index++;

@@ -51,6 +51,14 @@ public final class KeyOrder {
         return collations.length > 0;
     }
 
+    Collation getCollation(int field) {
+        return collations[field];
+    }
+
+    boolean isDescending(int field) {
+        return isDescending[field];
+    }
+
     boolean isAscendingPair() {
         return collations.length == 2 && !isDescending[0] && !isDescending[1];
     }
@@ -158,14 +166,28 @@ public final class KeyOrder {
         if (isExact(highKey)) {
             return fieldCount == 1 ? ABSENT_FIELD : applyDirection(abbreviateField(record, 1), 1);
         }
-        long lowKey;
         if (record.getSerialType(0) >= SerialTypes.EMPTY_BLOB) {
-            lowKey = readPrefix(record, 0, getCollatedLength(record, 0), PREFIX_LENGTH + Long.BYTES) ^ Long.MIN_VALUE;
-        } else {
-            long bits = Double.doubleToLongBits(record.isReal(0) ? record.getReal(0) : (double) record.getInteger(0));
-            lowKey = bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+            return abbreviateSuffix(record, PREFIX_LENGTH);
         }
+        long bits = Double.doubleToLongBits(record.isReal(0) ? record.getReal(0) : (double) record.getInteger(0));
+        long lowKey = bits < 0 ? bits ^ Long.MAX_VALUE : bits;
         return isDescending[0] ? ~lowKey : lowKey;
+    }
+
+    /** Returns a number that orders texts or blobs in the first field that share {@code commonLength} bytes. */
+    long abbreviateSuffix(RecordReader record, int commonLength) {
+        long suffix = readPrefix(record, 0, getCollatedLength(record, 0), commonLength + Long.BYTES) ^ Long.MIN_VALUE;
+        return isDescending[0] ? ~suffix : suffix;
+    }
+
+    /** Returns the number of identical leading bytes of the texts or blobs in the first field. */
+    int findCommonLength(RecordReader left, RecordReader right) {
+        int length = Math.min(getCollatedLength(left, 0), getCollatedLength(right, 0));
+        int leftOffset = left.getFieldOffset(0);
+        int rightOffset = right.getFieldOffset(0);
+        int mismatch = Arrays.mismatch(
+                left.getBytes(), leftOffset, leftOffset + length, right.getBytes(), rightOffset, rightOffset + length);
+        return mismatch < 0 ? length : mismatch;
     }
 
     private long applyDirection(long abbreviation, int field) {
@@ -200,6 +222,13 @@ public final class KeyOrder {
         byte[] bytes = record.getBytes();
         int offset = record.getFieldOffset(field);
         boolean ignoresCase = ignoresCase(record, field);
+        if (length >= prefixLength && !ignoresCase) {
+            // For seven bytes, this reads and then discards the byte before the field.
+            int end = offset + prefixLength;
+            long last = (long) Encoding.readInt(bytes, end - Long.BYTES) << Integer.SIZE
+                    | Integer.toUnsignedLong(Encoding.readInt(bytes, end - Integer.BYTES));
+            return prefixLength == PREFIX_LENGTH ? last & (-1L >>> Byte.SIZE) : last;
+        }
         int significantLength = length;
         long prefix = 0;
         for (int index = 0; index < prefixLength; index++) {

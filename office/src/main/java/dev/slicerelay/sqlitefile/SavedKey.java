@@ -41,6 +41,8 @@ final class SavedKey extends CellList {
         if (bytes.length < length + Encoding.MAX_VARINT_SIZE) {
             bytes = new byte[length + Encoding.MAX_VARINT_SIZE];
         }
-        System.arraycopy(record.getBytes(), record.getOffset(), bytes, Encoding.writeVarint(bytes, 0, length), length);
+        int offset = Encoding.writeVarint(bytes, 0, length);
+        System.arraycopy(record.getBytes(), record.getOffset(), bytes, offset, length);
+        bounds[0] = offset + length;
     }
 }

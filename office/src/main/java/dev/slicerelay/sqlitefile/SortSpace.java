@@ -23,6 +23,7 @@ public final class SortSpace implements Closeable {
     private final Path spillDirectory;
     private final List<ChangeSorter> sorters = new ArrayList<>();
     private long bufferedByteCount;
+    private ChangeBlock sortBlock = new ChangeBlock(KeyOrder.ROWID);
     private @Nullable SpillFile file;
 
     public SortSpace(Path spillDirectory, long memoryBudgetBytes) {
@@ -54,6 +55,15 @@ public final class SortSpace implements Closeable {
     /** Returns whether {@code block} must be written before it takes a cell of {@code cellSize} bytes. */
     boolean isBlockFull(ChangeBlock block, int cellSize) {
         return block.count >= blockChangeCount || (block.count > 0 && cellSize > blockByteCount - block.getByteCount());
+    }
+
+    /** Returns an empty block that takes over the cell buffer of the previous result. */
+    ChangeBlock createSortBlock(KeyOrder order) {
+        byte[] bytes = sortBlock.bytes;
+        sortBlock = new ChangeBlock(order);
+        sortBlock.bytes = bytes;
+        sortBlock.bounds[0] = bytes.length;
+        return sortBlock;
     }
 
     SpillFile getFile() throws IOException {

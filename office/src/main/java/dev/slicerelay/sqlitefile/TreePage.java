@@ -133,6 +133,11 @@ final class TreePage extends CellList {
     }
 
     @Override
+    int getLocalCellSize(int index) {
+        return getCellSize(index) - (getPayloadSize(index) > payloads.maxLocalSize ? Integer.BYTES : 0);
+    }
+
+    @Override
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
         payloads.wrapKey(bytes, getPayloadOffset(index), getPayloadSize(index), reader, fieldCount);
     }
@@ -174,7 +179,6 @@ final class TreePage extends CellList {
 
     private void parseIndexLeafCells(int contentOffset) throws DatabaseFormatException {
         byte[] page = image;
-        int maxLocalSize = payloads.maxLocalSize;
         for (int index = 0; index < count; index++) {
             int offset = Encoding.readShort(page, pointersOffset + 2 * index);
             if (offset < contentOffset || offset >= pageSize) {
@@ -182,7 +186,7 @@ final class TreePage extends CellList {
             }
             bounds[index + 1] = offset;
             int payloadSize = page[offset];
-            cellEnds[index] = payloadSize >= MIN_CELL_SIZE - 1 && payloadSize <= maxLocalSize
+            cellEnds[index] = payloadSize >= MIN_CELL_SIZE - 1 && payloadSize <= payloads.maxLocalSize
                     ? offset + 1 + payloadSize
                     : Math.max(
                             offset + MIN_CELL_SIZE, Encoding.skipVarint(page, offset) + readStoredSize(index, offset));
