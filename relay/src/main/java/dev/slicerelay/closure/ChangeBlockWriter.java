@@ -166,13 +166,29 @@ final class ChangeBlockWriter {
     private int writeFields() {
         int offset = output.size();
         output.add(0);
+        output.add(0);
         long header = 0;
+        long slopes = 0;
         for (int field = 0; field < fields.length; field++) {
+            slopes |= subtractSlope(fields[field]) << (ChangeSet.SLOPE_BITS * field);
             long relativeOffset = (long) output.size() - offset;
             header |= ((relativeOffset << Byte.SIZE) | writeField(fields[field])) << (Short.SIZE * field);
         }
         output.set(offset, header);
+        output.set(offset + 1, slopes);
         return offset;
+    }
+
+    /** Subtracts the values' mean increase and returns it. Row ids and addresses of neighbors usually grow evenly. */
+    private long subtractSlope(long[] values) {
+        long slope = (values[entryCount - 1] - values[0]) / Math.max(1, entryCount - 1);
+        if (slope < 0 || slope > ChangeSet.MAX_SLOPE) {
+            return 0;
+        }
+        for (int entry = 1; entry < entryCount; entry++) {
+            values[entry] -= slope * entry;
+        }
+        return slope;
     }
 
     /** Writes the minimum and the packed differences from it, and returns their width in bits. */

@@ -16,7 +16,7 @@ import java.util.BitSet;
  *
  * <p>The masks of one block and side form a <em>slot map</em>: a word for each 32 slots, with their bitmap in its low half
  * and the relative offset of their values in its high half, followed by the non-zero values. Equal neighboring maps are
- * stored once, so the rows under one list share theirs. Each field of a block's entries is bit-packed relative to its minimum.
+ * stored once, so the rows under one list share theirs. Each field of a block's entries is bit-packed relative to a line.
  */
 public final class ChangeSet {
     public static final int BLOCK_SIZE = Long.SIZE;
@@ -35,6 +35,8 @@ public final class ChangeSet {
     static final int ADDRESS_CHANGE_FIELD = 2;
 
     static final int FIELD_COUNT = 3;
+    static final int SLOPE_BITS = Long.SIZE / FIELD_COUNT;
+    static final long MAX_SLOPE = (1L << SLOPE_BITS) - 1;
 
     private final SpillArray words;
     private final long[] descriptors;
@@ -212,22 +214,24 @@ public final class ChangeSet {
 
     /**
      * A block's fields start with a word that has 16 bits for each: its relative offset in the high byte, and its width in
-     * bits in the low byte. A field is its minimum, followed by the packed differences from it.
+     * bits in the low byte. The next word has the slope of each field's line. A field is the intercept of that line, followed
+     * by the packed differences from it.
      */
     private long readField(int entry, int field) {
         long blockOffset = descriptors[entry / BLOCK_SIZE * DESCRIPTOR_LENGTH + FIELDS_OFFSET];
         int header = (int) (words.get(blockOffset) >>> (Short.SIZE * field));
         int width = header & 0xFF;
         long offset = blockOffset + ((header >>> Byte.SIZE) & 0xFF);
-        long minimum = words.get(offset);
+        long slope = (words.get(blockOffset + 1) >>> (SLOPE_BITS * field)) & MAX_SLOPE;
+        long prediction = words.get(offset) + slope * (entry % BLOCK_SIZE);
         if (width == 0) {
-            return minimum;
+            return prediction;
         }
         int bit = entry % BLOCK_SIZE * width;
         long value = words.get(offset + 1 + bit / Long.SIZE) >>> bit;
         if (bit % Long.SIZE + width > Long.SIZE) {
             value |= words.get(offset + 2 + bit / Long.SIZE) << -bit;
         }
-        return minimum + (value & (-1L >>> -width));
+        return prediction + (value & (-1L >>> -width));
     }
 }

@@ -85,6 +85,7 @@ public final class Mirror implements Slices, AutoCloseable {
             if (!mirror.storage.restore(mirror.offices::readState)) {
                 return Optional.empty();
             }
+            mirror.storage.getSets().reserveSpareMemory();
             mirror.state = State.COMMITTED;
             return Optional.of(mirror);
         } finally {
@@ -150,6 +151,7 @@ public final class Mirror implements Slices, AutoCloseable {
             offices.toggleOffice(officesTable.readImage(row));
         }
         new BulkClosure(tables, storage.getWorkers()).buildGraph(stages);
+        storage.getSets().reserveSpareMemory();
         offices.commitBatch();
     }
 

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Collects a difference, in any order, into a {@link Plan}.
  *
  * <p>A run of one table and operation has the groups of its {@link SharedSelection}s first, and then the listed rows. A {@link
- * KeySorter} sorts those if they are many and far from key order, or if the plan has selections. Such a plan then does not
- * depend on row ids, which differ between relays.
+ * KeySorter} sorts those if they are many and far from key order, or if the plan has selections.
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private static final long GROUP_OVERHEAD_BYTES = 80;
@@ -116,7 +115,8 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
             groups.addAll(group.stored);
         }
         groups.sort(Comparator.comparingInt(PlanBuilder::getDeliveryOrder));
-        List<Runnable> releaseActions = new ArrayList<>(List.of(retainImages(pin), pin.reserveBytes(storage.getHeapBytes() + GROUP_OVERHEAD_BYTES * groups.size())));
+        List<Runnable> releaseActions = new ArrayList<>(List.of(
+                retainImages(pin), pin.reserveBytes(storage.getHeapBytes() + GROUP_OVERHEAD_BYTES * groups.size())));
         selections.forEach(selection -> releaseActions.add(selection.release()));
         built = true;
         return new Plan(target, slot, groups, storage, releaseActions);

@@ -67,6 +67,12 @@ final class BlockHeap {
         array.reserveBytes(PagedArray.CHUNK_BYTES);
     }
 
+    /** Allocates unused memory of up to {@code maxByteCount}, and no more than is in use. */
+    void reserveSpareBytes(long maxByteCount) {
+        long usedBytes = usedWords.get() * Long.BYTES;
+        array.growTo(usedBytes + Math.min(usedBytes, maxByteCount));
+    }
+
     /** Pushes {@code count} free or new blocks on {@code stack}. */
     void takeBlocks(int sizeClass, int count, IntArrayList stack) {
         long usedBytes = assignBlocks(sizeClass, count, stack);

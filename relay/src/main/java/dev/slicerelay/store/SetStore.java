@@ -17,6 +17,7 @@ public final class SetStore implements OfficeSets {
     static final int FIRST_STORED_SET = 1 << 17;
     private static final int FIRST_SINGLETON = 2;
     private static final int HEADER_BYTES = 8;
+    private static final long MAX_SPARE_BYTES = 64L << 20;
 
     private final BlockHeap heap;
     private final RetirementQueue retired;
@@ -43,6 +44,11 @@ public final class SetStore implements OfficeSets {
     /** Declares the exclusive upper bound of the slots in any set but {@link #ALL}. It never decreases. */
     public void setSlotLimit(int slotLimit) {
         wordCount.set(Math.ceilDiv(slotLimit, Long.SIZE));
+    }
+
+    /** Allocates room for the sets that the first large batch replaces, which would otherwise wait for page faults. */
+    public void reserveSpareMemory() {
+        heap.reserveSpareBytes(MAX_SPARE_BYTES);
     }
 
     BlockHeap getHeap() {
