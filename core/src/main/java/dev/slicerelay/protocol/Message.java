@@ -165,7 +165,7 @@ public sealed interface Message {
      * resumed delivery is several such sequences, in which the last operation on a key decides.
      *
      * @param changedColumns for an update, a superset of the columns that differ from the version that the office was last
-     *     sent; null if unknown. The rows are always complete.
+     *     sent; null if unknown. The rows are complete, except in a {@link PartialChunk}.
      * @param rowCount may be 0
      */
     record Chunk(int table, Operation operation, @Nullable BitSet changedColumns, int rowCount, byte[] payload)

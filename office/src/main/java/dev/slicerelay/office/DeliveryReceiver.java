@@ -7,7 +7,9 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.PartialChunk;
 import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -40,6 +42,10 @@ final class DeliveryReceiver {
     private @Nullable Reception reception;
     private @Nullable StreamingApply streaming;
     private long lastChunkMillis;
+
+    /** Completing a partial chunk needs the database, so the delivery is then applied only when it has arrived. */
+    private boolean hasPartialChunk;
+
     private boolean hasCommittedOnConnection;
     private Instant receiveTime = Instant.EPOCH;
 
@@ -96,18 +102,19 @@ final class DeliveryReceiver {
             throw new MalformedDataException(
                     "the spool of " + spool.getChunkCount() + " chunks does not match " + begin);
         }
+        hasPartialChunk = false;
         reception = new Reception(begin, schema, environment.monotonicMillis().getAsLong(), spool.getRowCount());
     }
 
     void receiveChunk(Message.Chunk chunk) {
         Reception current = requireNonNull(reception);
-        spool.addChunk(chunk);
+        spool.addChunk(PartialChunk.isPartial(chunk) ? completeChunk(current.schema(), chunk) : chunk);
         receiveTime = environment.wallClock().instant();
         lastChunkMillis = environment.monotonicMillis().getAsLong();
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
             streaming.onChunkSpooled();
-        } else if (executor != null && mayStream(current.begin())) {
+        } else if (executor != null && !hasPartialChunk && mayStream(current.begin())) {
             long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
             if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
                 spool.moveToDisk();
@@ -118,6 +125,18 @@ final class DeliveryReceiver {
                 streaming = apply;
             }
         }
+    }
+
+    private Message.Chunk completeChunk(Schema schema, Message.Chunk chunk) {
+        hasPartialChunk = true;
+        cancelStreaming();
+        PartialChunk partial = new PartialChunk(schema, chunk);
+        database.readDeliveredRows(chunk.table(), partial.listKeys(), partial::completeRow);
+        // The next Hello reports the error, and a relay then sends whole rows.
+        return partial.encodeWholeChunk()
+                .orElseThrow(() -> new OfficeDatabaseException("a large value in table "
+                        + schema.getTable(chunk.table()).getDisplayName()
+                        + " was changed or deleted locally, so the relay must send it again"));
     }
 
     /** Only a large catch-up may block local writers while it waits for the network. A page merge never does. */

@@ -6,6 +6,7 @@ import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.PartialChunk;
 import dev.slicerelay.protocol.RowStub;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,17 +37,17 @@ final class ChunkEncoder {
         return byteCount > chunkBytes ? byteCount : 0;
     }
 
-    /** Encodes as many rows from {@code firstRow} on as fit in one chunk. */
-    Chunk encodeGroup(RowGroup group, int firstRow) {
+    /** Encodes as many rows from {@code firstRow} on as fit in one chunk, which may be a {@link PartialChunk} if {@code omitsValues}. */
+    Chunk encodeGroup(RowGroup group, int firstRow, boolean omitsValues) {
         return group.gatherChunk(firstRow, chunkBytes)
-                .orElseGet(() -> encodeEntries(group, readEntries(group, firstRow)));
+                .orElseGet(() -> encodeEntries(group, readEntries(group, firstRow), omitsValues));
     }
 
     List<RowGroup.Entry> readEntries(RowGroup group, int firstRow) {
         return group.readEntries(ledger.getSchema(), ledger.getImages(), firstRow, chunkBytes);
     }
 
-    Chunk encodeEntries(RowGroup group, List<RowGroup.Entry> entries) {
+    Chunk encodeEntries(RowGroup group, List<RowGroup.Entry> entries, boolean omitsValues) {
         List<byte[]> images = new ArrayList<>(entries.size());
         for (RowGroup.Entry entry : entries) {
             if (group.operation() != Operation.DELETE
@@ -55,9 +56,12 @@ final class ChunkEncoder {
             }
             images.add(entry.image());
         }
-        BitSet changedColumns =
-                group.operation() == Operation.UPDATE ? findChangedColumns(group.table(), entries) : null;
-        return ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), changedColumns, images);
+        if (group.operation() != Operation.UPDATE) {
+            return ChunkCodec.encodeChunk(ledger.getSchema(), group.table(), group.operation(), null, images);
+        }
+        PartialChunk.Encoder encoder = new PartialChunk.Encoder(ledger.getSchema(), group.table());
+        entries.forEach(entry -> encoder.addRow(entry.image(), omitsValues ? entry.oldImage() : null));
+        return encoder.encodeChunk(findChangedColumns(group.table(), entries));
     }
 
     private @Nullable BitSet findChangedColumns(int table, List<RowGroup.Entry> entries) {

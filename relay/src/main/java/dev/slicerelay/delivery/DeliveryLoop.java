@@ -38,6 +38,9 @@ final class DeliveryLoop {
     /** A live delivery is large above this multiple of {@link DeliveryOptions#inlineEntryCount}. */
     private static final long LARGE_DELIVERY_FACTOR = 16;
 
+    /** An office that connects with an error may lack an omitted value. It gets whole rows while an audit repairs it. */
+    private static final long WHOLE_ROWS_NANOS = Duration.ofMinutes(10).toNanos();
+
     private final DeliveryRuntime runtime;
     private final DeliveryOptions options;
     private final SessionObserver observer;
@@ -72,6 +75,9 @@ final class DeliveryLoop {
 
     /** Whether the office still has another schema, so that even an empty delivery is due. */
     private boolean migrationPending;
+
+    /** When deliveries may start to omit unchanged values. */
+    private long omissionStartNanos;
 
     /** Whether this connection's last query belonged to a reconciliation of all tables, which counts as an audit. */
     private boolean comparedAllTables;
@@ -127,6 +133,7 @@ final class DeliveryLoop {
         cursor = position;
         slot = officeSlot;
         migrationPending = needsMigration;
+        omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
         if (needsMigration && hello.report().countExceptions() > 0) {
             exceptionTables.or(
@@ -355,7 +362,8 @@ final class DeliveryLoop {
     }
 
     private void beginTransfer(Transfer transfer, int spooledChunkCount) {
-        Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon);
+        boolean mayOmitValues = !migrationPending && runtime.getNanos() - omissionStartNanos >= 0;
+        Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon, mayOmitValues);
         phase = transfer.getPhase();
         expectedRowCount = begin.expectedRowCount();
         pacer.onDeliveryBegun(runtime.getNanos());

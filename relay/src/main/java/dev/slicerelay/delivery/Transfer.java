@@ -5,6 +5,7 @@ import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.PartialChunk;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,6 +30,7 @@ final class Transfer implements AutoCloseable {
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
     private long requiredHorizon;
+    private boolean omitsValues;
     private boolean hasBudgetRequest;
     private boolean awaitsBudget;
 
@@ -92,8 +94,12 @@ final class Transfer implements AutoCloseable {
         return phase == SessionStatus.Phase.RECONCILING || phase == SessionStatus.Phase.LOADING;
     }
 
-    /** Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}. */
-    Message.Begin beginAt(int spooledChunkCount, long connectionHorizon) {
+    /**
+     * Continues after the chunks that the office has spooled, on a connection made at {@code connectionHorizon}.
+     *
+     * @param mayOmitValues whether the office is expected to complete a {@link PartialChunk}
+     */
+    Message.Begin beginAt(int spooledChunkCount, long connectionHorizon, boolean mayOmitValues) {
         int chunkIndex = spooledChunkCount < cursors.size() ? spooledChunkCount : 0;
         cursors.subList(chunkIndex + 1, cursors.size()).clear();
         // The filter is about to drop rows that a catch-up planned earlier would not send again.
@@ -102,6 +108,7 @@ final class Transfer implements AutoCloseable {
         }
         filter.rewindTo(chunkIndex);
         requiredHorizon = connectionHorizon;
+        omitsValues = mayOmitValues && !isFromInventory();
         return new Message.Begin(
                 from,
                 id,
@@ -194,10 +201,10 @@ final class Transfer implements AutoCloseable {
         if (isStale()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
             chunk = encoder.encodeEntries(
-                    group, filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1));
+                    group, filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1), false);
             rowCount = entries.size();
         } else {
-            chunk = encoder.encodeGroup(group, cursor.row());
+            chunk = encoder.encodeGroup(group, cursor.row(), omitsValues);
             rowCount = chunk.rowCount();
         }
         boolean groupSent = cursor.row() + rowCount == group.rowCount();

@@ -1,8 +1,8 @@
+BEGIN;
 -- Appends a horizon if the latest one lacks a committed record. The statement sees horizon n only if n committed before
 -- its own snapshot, so the snapshots of consecutive horizons are ordered.
 -- A missing marker stands for lost records, and the read of the new horizon's batch then finds the gap.
 -- Parameters: a snapshot that the latest horizon is known to cover, and the minimum milliseconds between horizons.
-BEGIN;
 WITH latest AS MATERIALIZED (
     SELECT h.number, h.epoch, h.catalog_state, i.history_accepted_at, CASE
         WHEN pg_current_snapshot()::text = ? THEN 'CURRENT'

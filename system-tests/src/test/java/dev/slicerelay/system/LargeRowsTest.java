@@ -8,6 +8,7 @@ import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.TcpProxy;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,51 @@ class LargeRowsTest {
             awaitRevision(database);
             assertThat(offices.findUnexpectedExits()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sendsUnchangedLargeValueOnlyToOfficeThatHasLostIt(DatabaseKind kind) {
+        fixture.commitSql("""
+                CREATE TABLE branch (id integer PRIMARY KEY);
+                INSERT INTO branch VALUES (1);
+                CREATE TABLE scan (id integer PRIMARY KEY, body bytea, revision integer, notes jsonb, fee numeric);
+                INSERT INTO scan SELECT 1, string_agg(sha256(int4send(n)), ''), 0, jsonb_agg(md5(n::text)), 1.50
+                FROM generate_series(1, 16384) n;
+                INSERT INTO scan VALUES (0, 'small', 0, NULL, 2)
+                """);
+        fixture.installRules("{offices: branch, rules: [{table: scan, all_offices: true}]}");
+        LocalCluster cluster = fixture.getCluster();
+        TcpProxy proxy = cluster.startProxy(cluster.startRelay().getPort());
+        Database database = cluster.createOfficeDatabase("1", kind);
+        OfficeProcess office = cluster.startOffice("1", database, List.of(proxy.getAddress()));
+        fixture.awaitExactSlices();
+        assertThat(updateRevision(office, proxy, 1)).isLessThan(20_000);
+        fixture.awaitExactSlices();
+
+        database.execute("ALTER TABLE scan ADD CONSTRAINT approved CHECK (revision <> 2)");
+        fixture.commitSql("UPDATE scan SET revision = 2, body = body || 'parked'::bytea WHERE id = 1");
+        cluster.waitForOffices(List.of(office));
+        assertThat(database.queryLong("SELECT count(*) FROM _slicerelay_exception"))
+                .isOne();
+        assertThat(updateRevision(office, proxy, 3)).isLessThan(20_000);
+        fixture.awaitExactSlices();
+
+        fixture.allowWarning("differ|changed or deleted locally");
+        // The edit follows the update, so that no audit repairs it first.
+        proxy.blackhole();
+        fixture.commitSql("UPDATE scan SET revision = 4");
+        database.execute("UPDATE scan SET body = substr(body, 2) WHERE id = 1");
+        proxy.heal();
+        Polling.waitUntil("the repair", ClusterFixture.TIMEOUT, () -> fixture.getOracle().findDifferences(office).isEmpty());
+    }
+
+    /** Returns the bytes that the office has received meanwhile. */
+    private long updateRevision(OfficeProcess office, TcpProxy proxy, int revision) {
+        long startByteCount = proxy.getDownstreamByteCount();
+        fixture.commitSql("UPDATE scan SET revision = " + revision);
+        fixture.getCluster().waitForOffices(List.of(office));
+        return proxy.getDownstreamByteCount() - startByteCount;
     }
 
     private static void awaitRevision(Database database) {

@@ -7,6 +7,7 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,12 @@ public interface OfficeDatabase extends AutoCloseable {
      * needs another call; deliveries may be applied in between.
      */
     boolean retryExceptions();
+
+    /**
+     * Passes on the last delivered version of each row of {@code table} that it finds among {@code keys}, with the index of its
+     * key. A local write may have altered the result.
+     */
+    default void readDeliveredRows(int table, List<byte[]> keys, ObjIntConsumer<byte[]> consumer) {}
 
     /** Returns a number that changes, during the life of this object, whenever the exception list does. */
     long getExceptionVersion();

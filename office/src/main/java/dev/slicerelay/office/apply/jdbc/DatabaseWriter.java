@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.merge.MergeOutcome;
 import dev.slicerelay.office.apply.merge.MergeRequest;
 import dev.slicerelay.office.apply.merge.PageMerger;
 import dev.slicerelay.office.apply.migration.OrphanedTables;
+import dev.slicerelay.office.apply.rows.DeliveredRowReader;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.StateTables.StoredState;
@@ -26,6 +27,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final OrphanedTables orphanedTables;
     private final WorkExecutor executor;
     private final StrategySelector selector;
+    private final DeliveredRowReader rowReader;
     private final PageMerger merger;
     private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
@@ -62,6 +65,7 @@ final class DatabaseWriter implements AutoCloseable {
         stateTables = new StateTables(dialect);
         orphanedTables = new OrphanedTables(dialect);
         executor = new WorkExecutor(dialect, stateTables, drift);
+        rowReader = new DeliveredRowReader(dialect);
         selector = new StrategySelector(dialect, minMergedRowCount);
         merger = new PageMerger(dialect, stateTables);
         dialect.getTransactions().beginTransaction();
@@ -131,6 +135,15 @@ final class DatabaseWriter implements AutoCloseable {
                 dialect.getWriteMonitor().saveVerifiedState();
             }
         });
+    }
+
+    void readDeliveredRows(int table, List<byte[]> keys, ObjIntConsumer<byte[]> consumer) throws SQLException {
+        try {
+            rowReader.readRows(local.schema(), local.pending(), table, keys, consumer);
+        } finally {
+            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+            runOrInvalidate(local.pending()::rollbackTransaction);
+        }
     }
 
     OfficeDatabase.ExceptionPage readExceptions(long cursor, int limit) throws SQLException {

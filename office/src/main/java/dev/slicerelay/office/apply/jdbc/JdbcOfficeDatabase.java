@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -126,6 +127,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public boolean retryExceptions() {
         return !isWriterDeferred && callWriter(DatabaseWriter::retryExceptions);
+    }
+
+    @Override
+    public void readDeliveredRows(int table, List<byte[]> keys, ObjIntConsumer<byte[]> consumer) {
+        callWriter(current -> {
+            current.readDeliveredRows(table, keys, consumer);
+            return current;
+        });
     }
 
     @Override
