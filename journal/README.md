@@ -10,6 +10,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Measurements that the design started from](starting-measurements.md)
 - [Capture format: row images or keys](capture-format.md)
 - [Horizons, catalog states and batch reads](capture-horizons.md)
+- [One round trip for a horizon, and large batches](feed-pipelining.md)
 - [One history after a failover of the source](source-failover.md)
 - [Lost and pinned journal records](journal-integrity.md)
 - [The cost of a transaction that stays open](open-transaction.md)
@@ -65,6 +66,8 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [12,000 single-row transactions a second](single-row-load.md)
 - [Baseline](baseline.md)
 - [Following the bottleneck on 1,500 offices](fleet.md)
+- [The order of large transfers, and where they continue](transfer-order.md)
+- [Not sending an unchanged large value](unchanged-values.md)
 - [400 million rows on one machine](full-data.md)
 - [The comparison with logical replication](peer.md)
 - [Set-up and maintenance operations](breadth.md)

@@ -201,7 +201,9 @@ final class Transfer implements AutoCloseable {
         if (isStale()) {
             List<RowGroup.Entry> entries = encoder.readEntries(group, cursor.row());
             chunk = encoder.encodeEntries(
-                    group, filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1), false);
+                    group,
+                    filter.filterEntries(plans.getLast(), group, cursor.row(), entries, cursors.size() - 1),
+                    false);
             rowCount = entries.size();
         } else {
             chunk = encoder.encodeGroup(group, cursor.row(), omitsValues);

@@ -93,7 +93,10 @@ class LargeRowsTest {
         fixture.commitSql("UPDATE scan SET revision = 4");
         database.execute("UPDATE scan SET body = substr(body, 2) WHERE id = 1");
         proxy.heal();
-        Polling.waitUntil("the repair", ClusterFixture.TIMEOUT, () -> fixture.getOracle().findDifferences(office).isEmpty());
+        Polling.waitUntil(
+                "the repair",
+                ClusterFixture.TIMEOUT,
+                () -> fixture.getOracle().findDifferences(office).isEmpty());
     }
 
     /** Returns the bytes that the office has received meanwhile. */
