@@ -38,6 +38,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The cost of a live delivery](live-deliveries.md)
 - [Whole rows or changed columns](update-format.md)
 - [Shared chunks of referenced parents](shared-parents.md)
+- [A move costs its rows once](shared-moves.md)
 - [Applying a delivery as it arrives, or spooling it first](streaming-apply.md)
 - [Rows of many megabytes](large-rows.md)
 - [When an office changes relay](failover.md)

@@ -1,5 +1,7 @@
 # Shared chunks of referenced parents
 
+[shared-moves.md](shared-moves.md) continues this entry: the rows are now read once, with no more bytes on the link.
+
 **Problem.** The prices of a moved list are the same for every gainer, and are encoded once. Its products are not: each
 office already holds a different part of them. A profile of a relay during two moves put a quarter of the delivery threads'
 samples in reading and encoding rows.
