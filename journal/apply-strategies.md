@@ -35,10 +35,11 @@ A delivery could hold SQLite's write lock while it waited for the network, or fo
 
 - A SQLite office now applies a delivery when it is complete. The exception is a catch-up of a million rows or more, which
   would otherwise miss 30 s on a slow link if it needs SQL. A page merge takes no lock before its last chunk even then.
-- `MachineQueue` gives the turn before the transaction. Its file is in `/dev/shm`, which `PrivateTmp` does not hide. Suspension
-  by deletes and the progress marker are gone; a delete just does not wait.
+- `MachineQueue` gives the turn before the transaction. Its file is in `/dev/shm`, which `PrivateTmp` does not hide. A delete
+no longer suspends others; it just does not wait.
 
-Turns were kept by calculation. Without them, 31 gainers on 8 cores each hold the lock until nearly all are done. The queue
+Turns were kept. In the first `fleet` run with page merges, which took none, each merge lasted 2 to 4.7 s, and those of the 187
+first loads on a machine 30 to 70 s. The queue
 also tells the machine's other offices to take fewer live deliveries.
 
 The cost falls on an office with a trigger on a slow link: its move now takes the transfer plus the apply, up to 5 s more.

@@ -119,9 +119,10 @@ final class DeliveryReceiver {
             if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
                 spool.moveToDisk();
                 StreamingApply apply = new StreamingApply(database, spool);
-                boolean needsTurn = needsTurn(current.begin().expectedRowCount());
-                executor.execute(() -> runDelivery(
-                        needsTurn, apply::isCancelled, () -> apply.runTransaction(current.schema(), current.begin())));
+                executor.execute(wrapInTurn(
+                        current.begin().expectedRowCount(),
+                        apply::isCancelled,
+                        () -> apply.runTransaction(current.schema(), current.begin())));
                 streaming = apply;
             }
         }
@@ -146,18 +147,14 @@ final class DeliveryReceiver {
                         || (!hasCommittedOnConnection && begin.expectedRowCount() >= MIN_BLOCKING_STREAM_ROW_COUNT));
     }
 
-    /** A delivery that mostly deletes is the shorter job, and revokes rows, so it does not wait. */
-    private boolean needsTurn(long rowCount) {
-        return rowCount >= MIN_QUEUED_ROW_COUNT && spool.getDeletedRowCount() <= spool.getRowCount() / 2;
-    }
-
-    private void runDelivery(boolean needsTurn, BooleanSupplier isCancelled, Runnable delivery) {
+    /** A delivery that mostly deletes is the shorter job, and revokes rows, so it takes a turn only if one is free. */
+    private Runnable wrapInTurn(long rowCount, BooleanSupplier isCancelled, Runnable delivery) {
         MachineQueue queue = environment.queue();
-        if (queue != null && needsTurn) {
-            queue.runInTurn(isCancelled, delivery);
-        } else {
-            delivery.run();
+        if (queue == null || rowCount < MIN_QUEUED_ROW_COUNT) {
+            return delivery;
         }
+        boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
+        return () -> queue.runInTurn(() -> mostlyDeletes || isCancelled.getAsBoolean(), delivery);
     }
 
     AppliedDelivery commitDelivery(Position to) {
@@ -167,10 +164,12 @@ final class DeliveryReceiver {
             throw new MalformedDataException("a delivery goes backwards from " + from + " to " + to);
         }
         if (streaming == null || !streaming.commitDelivery(to)) {
-            runDelivery(
-                    needsTurn(spool.getRowCount()),
-                    () -> false,
-                    () -> database.applyDelivery(completed.schema(), from, () -> to, spool, spool.getRowCount()));
+            wrapInTurn(
+                            spool.getRowCount(),
+                            () -> false,
+                            () -> database.applyDelivery(
+                                    completed.schema(), from, () -> to, spool, spool.getRowCount()))
+                    .run();
         }
         hasCommittedOnConnection = true;
         AppliedDelivery delivery = new AppliedDelivery(

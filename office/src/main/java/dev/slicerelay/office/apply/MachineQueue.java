@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +24,23 @@ import org.slf4j.LoggerFactory;
  * locks its database. Without turns, each would get a fraction of a core, and block its local writers until all are done.
  *
  * <p>Turn {@code i} is a lock on byte {@code i} of a file, so a crash releases it. The file's modification time tells when
- * most cores were last taken. All this affects only speed (journal/apply-strategies.md). Thread-safe.
+ * most cores were last taken, and its first bytes change with each turn that starts during contention.
+ * All this affects only speed (journal/apply-strategies.md). Thread-safe.
  */
 public final class MachineQueue {
     private static final Logger LOG = LoggerFactory.getLogger(MachineQueue.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** A long wait implies many waiters, one of which soon finds a free turn. */
+    private static final int WAIT_PER_POLL_INTERVAL = 16;
+
     private static final long CONTENTION_MILLIS = 3_000;
 
     private final File file;
     private final int coreCount;
     private final Duration timeout;
 
-    /** An office continues without a turn after {@code timeout}. */
+    /** An office continues without a turn when no other has started one for {@code timeout}. */
     public MachineQueue(Path file, int coreCount, Duration timeout) {
         this.file = file.toFile();
         this.coreCount = coreCount;
@@ -80,14 +86,32 @@ public final class MachineQueue {
                     StandardOpenOption.WRITE,
                     LinkOption.NOFOLLOW_LINKS);
             requireOwnFile();
-            long deadlineNanos = System.nanoTime() + timeout.toNanos();
-            while (!tryTakeTurn(channel) && !isCancelled.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-            }
+            pollTurns(channel, isCancelled);
         } catch (IOException e) {
             LOG.debug("Continuing without a turn from {}", file, e);
         }
         return channel;
+    }
+
+    private void pollTurns(FileChannel channel, BooleanSupplier isCancelled) throws IOException {
+        long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
+        ByteBuffer marker = ByteBuffer.allocate(Long.BYTES);
+        boolean hasWaited = false;
+        while (!tryTakeTurn(channel, hasWaited)
+                && !isCancelled.getAsBoolean()
+                && System.nanoTime() - progressNanos < timeout.toNanos()) {
+            hasWaited = true;
+            long previousMarker = marker.getLong(0);
+            channel.read(marker.clear(), 0);
+            if (marker.getLong(0) != previousMarker) {
+                progressNanos = System.nanoTime();
+            }
+            LockSupport.parkNanos(Math.clamp(
+                    (System.nanoTime() - startNanos) / WAIT_PER_POLL_INTERVAL,
+                    MIN_POLL_INTERVAL_NANOS,
+                    MAX_POLL_INTERVAL_NANOS));
+        }
     }
 
     private void requireOwnFile() throws IOException {
@@ -101,15 +125,17 @@ public final class MachineQueue {
     }
 
     /** There are more turns than cores, because a turn includes the wait for the disk. */
-    private boolean tryTakeTurn(FileChannel channel) throws IOException {
+    private boolean tryTakeTurn(FileChannel channel, boolean hasWaited) throws IOException {
         int turnCount = coreCount + coreCount / 2;
         int turn = 0;
         while (turn < turnCount && !tryLockByte(channel, turn)) {
             turn++;
         }
-        if (turn >= Math.max(1, coreCount / 2)) {
-            // Files.setLastModifiedTime would open and close the file, which releases the lock.
-            channel.write(ByteBuffer.allocate(1), turnCount);
+        if (turn == turnCount) {
+            // This only updates the modification time.
+            channel.write(ByteBuffer.allocate(1), Long.BYTES);
+        } else if (turn >= Math.max(1, coreCount / 2) || hasWaited) {
+            channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime()), 0);
         }
         return turn < turnCount;
     }
