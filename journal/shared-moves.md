@@ -71,3 +71,5 @@ same time. Equal code varied by up to 50% between runs. For "before", the benchm
 - The memory of replaced sets is reused, but not returned to the system. Its bound is the largest batch. Freeing sets within a batch
   would need the masks to be written during evaluation, while pending gains still name released sets.
 - **The closure is twice its roofline**, and it alone precedes the first byte. In a cold process it takes two to three times as long.
+- **The goal of 0.4 s until the first rows is missed.** In two verified runs of `fleet`, the median gainer got its first message after 0.94 and 0.99 s
+  in the first move, and after 0.55 and 0.62 s in the second. Its last chunk came after 3.0 to 3.2 s, and 2.3 s. The relays were not profiled there.
