@@ -74,3 +74,10 @@ office from acknowledging a commit to a deleted WAL. **The profile is flat, and 
 fewer deliveries save much, as during contention.
 
 `-Xms20m` and skipping bytecode verification changed a merged gain by less than its noise, which was 0.8 to 1.5 s.
+
+## On the fleet
+
+In a profile of the fullest office machine, 36 merges and the live traffic took 48 s of CPU. Conscrypt's library had 0.4 s of that,
+garbage collection 2.0 s and the compiler 2.5 s. Before the first move, the compiler had 27% of the live traffic's CPU time, because
+the load had only just begun. A larger heap would save one full collection of 30 to 50 ms for each merge, but
+96 MiB leave no room for it.
