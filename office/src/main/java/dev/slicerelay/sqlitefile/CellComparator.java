@@ -154,14 +154,19 @@ final class CellComparator {
         return true;
     }
 
-    /** Returns the index of the first abbreviation that is not greater than its predecessor, if any. */
+    /** Returns the index of the first abbreviation that is not greater than its predecessor, or {@code toIndex}. */
     private static int skipAscendingKeys(long[] highKeys, long[] lowKeys, int fromIndex, int toIndex) {
-        int index = fromIndex;
-        while (index < toIndex
-                && (highKeys[index - 1] < highKeys[index]
-                        || (highKeys[index - 1] == highKeys[index] && lowKeys[index - 1] < lowKeys[index]))) {
-            index++;
+        if (fromIndex >= toIndex) {
+            return toIndex;
         }
-        return index;
+        long previous = highKeys[fromIndex - 1];
+        for (int index = fromIndex; index < toIndex; index++) {
+            long next = highKeys[index];
+            if (next <= previous && (next < previous || lowKeys[index] <= lowKeys[index - 1])) {
+                return index;
+            }
+            previous = next;
+        }
+        return toIndex;
     }
 }
