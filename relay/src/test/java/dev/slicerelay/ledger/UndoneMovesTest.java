@@ -44,6 +44,8 @@ class UndoneMovesTest {
                 assertThat((long) changes.size()).isGreaterThan(LIST_ROW_COUNT);
                 ledger.appendBatch(position, changes, () -> {});
             }
+            assertThat(ledger.isSmallCatchUp("0", OFFICE_POSITION)).isFalse();
+            assertThat(ledger.isSmallCatchUp(Integer.toString(OFFICE_COUNT), OFFICE_POSITION)).as("the uninvolved office").isTrue();
             ledger.flushLog(0).join();
             mirror.startCheckpoint().join();
         }
@@ -76,7 +78,7 @@ class UndoneMovesTest {
     private static void loadRows(Mirror mirror) {
         mirror.loadRows(
                 Entity.BRANCH.ordinal(),
-                LongStream.range(0, OFFICE_COUNT)
+                LongStream.rangeClosed(0, OFFICE_COUNT)
                         .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0))
                         .toList());
         for (long list = 0; list < LIST_COUNT; list++) {

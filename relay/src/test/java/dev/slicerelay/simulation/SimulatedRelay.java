@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 
 /** The production {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
 final class SimulatedRelay {
+    /** Leaves the window about one batch. */
+    static final int MIN_MEMORY_BYTES = 2_400;
+
     final String name;
     final RelayDisk disk;
     final LedgerOptions ledgerOptions;
@@ -51,7 +54,7 @@ final class SimulatedRelay {
                 environment.chooseInt(1, 2, 8, 4096),
                 environment.chooseInt(16, 1 << 20),
                 environment.chooseInt(0, 1 << 30, 1 << 30, 1 << 30),
-                environment.chooseInt(2_400, 20_000, 1 << 30, 1 << 30, 1 << 30),
+                environment.chooseInt(MIN_MEMORY_BYTES, 20_000, 1 << 30, 1 << 30, 1 << 30),
                 Runnable::run,
                 environment.random,
                 environment.queue::getNanos);
