@@ -87,6 +87,11 @@ final class Layer implements AutoCloseable {
         return setsByRow.getInt(row);
     }
 
+    /** Writes the sets of {@code rowCount} rows to the start of {@code target}. */
+    void copySets(int firstRow, int rowCount, int[] target) {
+        setsByRow.copyInts(firstRow, rowCount, target);
+    }
+
     /** States that an input of the row has gained the offices of {@code gainedSet}, and lost none. */
     void addGain(int row, int gainedSet) {
         if (!isCyclic() && gains.size() < GroupEvaluator.MAX_ROW_COUNT) {

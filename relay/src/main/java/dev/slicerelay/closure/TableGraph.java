@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableGraph {
     private static final int BLOCK_SHIFT = 4;
+    private static final int SCANNED_BLOCK_COUNT = 32;
 
     final int tableIndex;
 
@@ -335,23 +336,45 @@ final class TableGraph {
     /** Implements {@link Slices#scanRows}. */
     void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
         int rowLimit = Math.min(toRow, getRowLimit());
-        int lastSet = OfficeSets.EMPTY;
-        boolean containsSlot = false;
-        int row = fromRow;
-        while (row < rowLimit) {
-            int blockEnd = Math.min(rowLimit - 1, row | ((1 << BLOCK_SHIFT) - 1)) + 1;
-            if (blockHorizons.getLong(row >> BLOCK_SHIFT) <= changedAfter) {
-                row = blockEnd;
+        int endBlock = Math.ceilDiv(rowLimit, 1 << BLOCK_SHIFT);
+        int[] sets = new int[SCANNED_BLOCK_COUNT << BLOCK_SHIFT];
+        int block = blockHorizons.findLongAbove(fromRow >> BLOCK_SHIFT, endBlock, changedAfter);
+        while (block < endBlock) {
+            int nextBlock = block + 1;
+            while (nextBlock < Math.min(endBlock, block + SCANNED_BLOCK_COUNT)
+                    && blockHorizons.getLong(nextBlock) > changedAfter) {
+                nextBlock++;
             }
-            for (; row < blockEnd; row++) {
-                int set = sliceLayer.getSet(row);
-                if (set != lastSet) {
-                    lastSet = set;
-                    containsSlot = storage.getSets().containsOffice(set, slot);
-                }
-                if (containsSlot) {
-                    consumer.accept(row, index.getAddress(row));
-                }
+            int firstRow = Math.max(fromRow, block << BLOCK_SHIFT);
+            scanRun(
+                    firstRow,
+                    (int) Math.min(rowLimit, (long) nextBlock << BLOCK_SHIFT) - firstRow,
+                    slot,
+                    sets,
+                    consumer);
+            block = blockHorizons.findLongAbove(nextBlock, endBlock, changedAfter);
+        }
+    }
+
+    /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
+    private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
+        sliceLayer.copySets(firstRow, rowCount, sets);
+        OfficeSets officeSets = storage.getSets();
+        int lastSet = OfficeSets.EMPTY;
+        int containsSlot = 0;
+        int memberCount = 0;
+        for (int offset = 0; offset < rowCount; offset++) {
+            if (sets[offset] != lastSet) {
+                lastSet = sets[offset];
+                containsSlot = officeSets.containsOffice(lastSet, slot) ? 1 : 0;
+            }
+            sets[offset] = containsSlot;
+            memberCount += containsSlot;
+        }
+        for (int offset = 0; memberCount > 0; offset++) {
+            if (sets[offset] != 0) {
+                memberCount--;
+                consumer.accept(firstRow + offset, index.getAddress(firstRow + offset));
             }
         }
     }

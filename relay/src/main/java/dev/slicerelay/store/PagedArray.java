@@ -5,7 +5,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +60,15 @@ public final class PagedArray {
         chunk.putInt(toChunkOffset(chunk, offset), value);
     }
 
-    /** Copies {@code count} ints, which must be reserved, from {@code fromIndex} to the start of {@code target}. */
+    /** Copies {@code count} ints from {@code fromIndex} to the start of {@code target}. */
     public void copyInts(long fromIndex, int count, int[] target) {
-        Objects.checkFromIndexSize(fromIndex, count, capacity / Integer.BYTES);
         int copiedCount = 0;
         while (copiedCount < count) {
             long offset = (fromIndex + copiedCount) * Integer.BYTES;
+            if (offset >= capacity) {
+                Arrays.fill(target, copiedCount, count, 0);
+                return;
+            }
             ByteBuffer chunk = getChunk(offset);
             int length =
                     Math.min(count - copiedCount, (chunk.capacity() - toChunkOffset(chunk, offset)) / Integer.BYTES);
@@ -82,6 +84,23 @@ public final class PagedArray {
         }
         ByteBuffer chunk = getChunk(offset);
         return chunk.getLong(toChunkOffset(chunk, offset));
+    }
+
+    /** Returns the first index in [fromIndex, toIndex) whose long exceeds {@code threshold}, or {@code toIndex}. */
+    public int findLongAbove(int fromIndex, int toIndex, long threshold) {
+        int index = fromIndex;
+        while (index < toIndex && index < capacity / Long.BYTES) {
+            ByteBuffer chunk = getChunk((long) index * Long.BYTES);
+            int first = toChunkOffset(chunk, (long) index * Long.BYTES) / Long.BYTES;
+            int end = Math.min(chunk.capacity() / Long.BYTES, first + toIndex - index);
+            for (int element = first; element < end; element++) {
+                if (chunk.getLong(element * Long.BYTES) > threshold) {
+                    return index + element - first;
+                }
+            }
+            index += end - first;
+        }
+        return threshold < 0 ? index : toIndex;
     }
 
     public void setLong(long index, long value) {

@@ -45,7 +45,9 @@ class UndoneMovesTest {
                 ledger.appendBatch(position, changes, () -> {});
             }
             assertThat(ledger.isSmallCatchUp("0", OFFICE_POSITION)).isFalse();
-            assertThat(ledger.isSmallCatchUp(Integer.toString(OFFICE_COUNT), OFFICE_POSITION)).as("the uninvolved office").isTrue();
+            assertThat(ledger.isSmallCatchUp(Integer.toString(OFFICE_COUNT), OFFICE_POSITION))
+                    .as("the uninvolved office")
+                    .isTrue();
             ledger.flushLog(0).join();
             mirror.startCheckpoint().join();
         }

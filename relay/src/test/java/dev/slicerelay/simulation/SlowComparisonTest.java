@@ -27,7 +27,8 @@ class SlowComparisonTest {
             ModelSource source = new ModelSource(environment, 4, 20);
             SimulatedRelay relay = new SimulatedRelay(environment, source, "relay", directory.resolve("relay" + seed));
             if (relay.ledgerOptions.memoryBytes() == SimulatedRelay.MIN_MEMORY_BYTES) {
-                String officeId = source.getHead().getEvaluator().listOfficeIds().getFirst();
+                String officeId =
+                        source.getHead().getEvaluator().listOfficeIds().getFirst();
                 SimulatedOffice office = new SimulatedOffice(environment, source, List.of(relay), officeId, directory);
                 try {
                     compareSlowly(environment, source, relay, office);
@@ -35,13 +36,16 @@ class SlowComparisonTest {
                     office.crash();
                     relay.crash();
                 }
-                restartCount += environment.getCoverage().getOrDefault(CoveragePoint.COMPARISON_RESTARTED_AFTER_REVOCATION, 0L);
+                restartCount +=
+                        environment.getCoverage().getOrDefault(CoveragePoint.COMPARISON_RESTARTED_AFTER_REVOCATION, 0L);
             }
         }
         assertThat(restartCount).isPositive();
     }
 
-    private static void compareSlowly(Environment environment, ModelSource source, SimulatedRelay relay, SimulatedOffice office) throws IOException {
+    private static void compareSlowly(
+            Environment environment, ModelSource source, SimulatedRelay relay, SimulatedOffice office)
+            throws IOException {
         relay.startIfStopped();
         office.startIfStopped();
         environment.queue.runFor(Duration.ofSeconds(30));
@@ -63,14 +67,18 @@ class SlowComparisonTest {
         assertThat(audit.resultNow().differences().getSamples()).isEmpty();
     }
 
-    private static void delayAnswer(Environment environment, ModelSource source, SimulatedRelay relay, SimulatedOffice office) {
-            office.getProcess().pauseUntil(environment.queue.getNanos() + BATCHES_PER_ANSWER * BATCH_INTERVAL.toNanos() - 1);
-            for (int batch = 0; batch < BATCHES_PER_ANSWER; batch++) {
-                source.commitTransaction(1);
-                environment.queue.runFor(BATCH_INTERVAL);
-            }
-            Ledger ledger = requireNonNull(relay.getInstance().replica().getContents()).ledger();
-            
-            ledger.releaseHorizons((graphHorizon, _) -> assertThat(ledger.getHead().horizon() - graphHorizon).isLessThan(BATCHES_PER_ANSWER));
+    private static void delayAnswer(
+            Environment environment, ModelSource source, SimulatedRelay relay, SimulatedOffice office) {
+        office.getProcess()
+                .pauseUntil(environment.queue.getNanos() + BATCHES_PER_ANSWER * BATCH_INTERVAL.toNanos() - 1);
+        for (int batch = 0; batch < BATCHES_PER_ANSWER; batch++) {
+            source.commitTransaction(1);
+            environment.queue.runFor(BATCH_INTERVAL);
+        }
+        Ledger ledger =
+                requireNonNull(relay.getInstance().replica().getContents()).ledger();
+
+        ledger.releaseHorizons((graphHorizon, _) ->
+                assertThat(ledger.getHead().horizon() - graphHorizon).isLessThan(BATCHES_PER_ANSWER));
     }
 }
