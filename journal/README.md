@@ -29,6 +29,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [A relay's backlog: read ahead, and keep every horizon](journal-backlog.md)
 - [A relay's memory](relay-memory.md)
 - [A ledger with no state per office](ledger.md)
+- [The membership log as bitmaps](membership-bitmaps.md)
 - [One scan for a comparison](reconciliation.md)
 - [Publishing relay and office state](published-state.md)
 - [An office's lag and state](office-lag.md)
