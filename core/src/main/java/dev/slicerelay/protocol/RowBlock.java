@@ -47,6 +47,18 @@ public final class RowBlock implements Row {
         return rowCount;
     }
 
+    /**
+     * Returns a column's value for each row, in an array that the caller must not modify. For a byte string, the upper half is its
+     * offset in {@link #getArray} and the lower half its length. A NULL is 0 or empty.
+     */
+    public long[] getValues(int column) {
+        return values[column];
+    }
+
+    public boolean hasNulls(int column) {
+        return nullOffsets[column] >= 0;
+    }
+
     /** Positions the cursor on {@code row} and returns it. */
     public Row moveTo(int row) {
         currentRow = row;

@@ -62,9 +62,17 @@ public final class RecordWriter {
         appendType(SerialTypes.EMPTY_TEXT + 2L * length);
     }
 
+    /** The header starts with its own size, which includes that varint. */
+    static int getHeaderSize(int typesLength) {
+        return typesLength
+                + (typesLength < 127
+                        ? 1
+                        : Encoding.getVarintSize((long) typesLength + Encoding.getVarintSize(typesLength)));
+    }
+
     public void finishRecord() {
-        int prefixSize = Encoding.getVarintSize((long) typesLength + Encoding.getVarintSize(typesLength));
-        int headerSize = prefixSize + typesLength;
+        int headerSize = getHeaderSize(typesLength);
+        int prefixSize = headerSize - typesLength;
         if (headerSize > bodyOffset) {
             reserveBytes(headerSize);
             System.arraycopy(bytes, bodyOffset, bytes, bodyOffset + headerSize, endOffset - bodyOffset);

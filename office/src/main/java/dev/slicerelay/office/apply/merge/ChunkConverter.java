@@ -7,32 +7,30 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
-import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Converts the rows of one table's chunks to the records that SQL statements would have stored. Not thread-safe. */
 final class ChunkConverter {
     private final TableMerge merge;
-    /** In record order. Null for a local field and for the rowid. */
-    private final @Nullable FieldEncoder[] rowEncoders;
-    /** Empty if the key is the rowid. */
-    private final FieldEncoder[] keyEncoders;
+    // Neither list has an encoder for the rowid.
+    private final List<FieldEncoder> rowEncoders = new ArrayList<>();
+    private final List<FieldEncoder> keyEncoders = new ArrayList<>();
     /** The replicated column that is the rowid, or -1. */
     private final int rowidColumn;
 
-    private final RecordWriter writer;
+    private final RecordBatch batch;
     private final RecordReader reader = new RecordReader();
 
-    /** {@code writer} is a buffer that instances may share. */
-    ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordWriter writer) {
+    /** {@code batch} is a buffer that instances may share. */
+    ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch) {
         this.merge = merge;
-        this.writer = writer;
+        this.batch = batch;
         TableLayout layout = merge.getLayout();
         rowidColumn = layout.rowidField() < 0 ? -1 : table.keyColumns().getFirst();
-        rowEncoders = new FieldEncoder[layout.fields().size()];
-        keyEncoders = new FieldEncoder[rowidColumn < 0 ? table.keyColumns().size() : 0];
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
             int field = layout.findRecordField(column.name());
@@ -46,12 +44,12 @@ final class ChunkConverter {
                         "has column " + column.name() + " of type " + type + ", which may alter values");
             }
             if (index != rowidColumn) {
-                rowEncoders[field] = new FieldEncoder(codec, column, type, index);
+                rowEncoders.add(new FieldEncoder(codec, column, index, field, type));
             }
             int keyPosition = merge.getRows().getKeyFields().indexOf(field);
             if (keyPosition >= 0) {
-                keyEncoders[keyPosition] =
-                        new FieldEncoder(codec, column, type, table.keyColumns().indexOf(index));
+                keyEncoders.add(
+                        new FieldEncoder(codec, column, table.keyColumns().indexOf(index), keyPosition, type));
             }
         }
     }
@@ -62,45 +60,55 @@ final class ChunkConverter {
 
     void convertRows(Operation operation, RowBlock rows) throws IOException {
         merge.announceRows(operation, rows.getRowCount());
-        for (int index = 0; index < rows.getRowCount(); index++) {
-            rows.moveTo(index);
-            if (operation == Operation.DELETE) {
-                deleteRow(rows);
-            } else {
-                putRow(rows);
+        if (operation != Operation.DELETE) {
+            putRows(rows);
+        } else if (rowidColumn < 0) {
+            deleteRows(rows);
+        } else {
+            for (long rowid : getRowids(rows, 0)) {
+                merge.getRows().deleteRow(rowid);
             }
         }
     }
 
-    private void putRow(RowBlock row) throws IOException {
-        writer.startRecord();
-        for (int field = 0; field < rowEncoders.length; field++) {
-            FieldEncoder encoder = rowEncoders[field];
-            if (encoder == null) {
-                merge.getLocalFields().appendDefault(writer, field);
-            } else {
-                encoder.appendValue(writer, row);
+    private void putRows(RowBlock rows) throws IOException {
+        TableLayout layout = merge.getLayout();
+        long[] rowids = rowidColumn < 0 ? null : getRowids(rows, rowidColumn);
+        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+            fillBatch(rows, firstRow, layout.fields().size(), rowEncoders);
+            merge.getLocalFields().setDefaults(batch);
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                if (rowids != null) {
+                    batch.setNull(row, layout.rowidField());
+                }
+                batch.encodeRow(row, reader);
+                merge.putRow(rowids == null ? 0 : rowids[firstRow + row], reader);
             }
         }
-        merge.putRow(rowidColumn < 0 ? 0 : getRowid(row, rowidColumn), Fields.finishRecord(writer, reader));
     }
 
-    private void deleteRow(RowBlock key) throws IOException {
-        if (rowidColumn >= 0) {
-            merge.getRows().deleteRow(getRowid(key, 0));
-            return;
+    private void deleteRows(RowBlock keys) throws IOException {
+        for (int firstRow = 0; firstRow < keys.getRowCount(); firstRow += batch.getRowCount()) {
+            fillBatch(keys, firstRow, keyEncoders.size(), keyEncoders);
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                batch.encodeRow(row, reader);
+                merge.getRows().deleteRow(reader);
+            }
         }
-        writer.startRecord();
-        for (FieldEncoder encoder : keyEncoders) {
-            encoder.appendValue(writer, key);
-        }
-        merge.getRows().deleteRow(Fields.finishRecord(writer, reader));
     }
 
-    private long getRowid(RowBlock row, int index) {
-        if (row.isNull(index)) {
+    private void fillBatch(RowBlock rows, int firstRow, int fieldCount, List<FieldEncoder> encoders)
+            throws IOException {
+        batch.startBatch(fieldCount, rows.getRowCount() - firstRow, rows.getArray());
+        for (FieldEncoder encoder : encoders) {
+            encoder.encodeValues(rows, firstRow, batch);
+        }
+    }
+
+    private long[] getRowids(RowBlock rows, int index) {
+        if (rows.hasNulls(index)) {
             throw new MergeDeclinedException(merge.getLayout().getName(), "has a row with NULL in its key");
         }
-        return row.getLong(index);
+        return rows.getValues(index);
     }
 }

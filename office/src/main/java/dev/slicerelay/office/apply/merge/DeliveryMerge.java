@@ -15,7 +15,7 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.protocol.RowStub;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
-import dev.slicerelay.sqlitefile.RecordWriter;
+import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -34,7 +34,7 @@ final class DeliveryMerge {
     private final ReferenceValidator validator;
     private final Map<Integer, ChunkConverter> converters = new TreeMap<>();
     private final List<TableMerge> ownTables = new ArrayList<>();
-    private final RecordWriter rowBuffer = new RecordWriter();
+    private final RecordBatch rowBuffer = new RecordBatch();
     private @Nullable TableMerge savedEntries;
 
     DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {

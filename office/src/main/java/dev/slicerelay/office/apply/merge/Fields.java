@@ -39,12 +39,7 @@ final class Fields {
 
     /** Returns a record of JDBC values, each in its own storage class. */
     static RecordReader createRecord(List<? extends @Nullable Object> values) throws IOException {
-        RecordWriter writer = new RecordWriter();
-        writer.startRecord();
-        for (Object value : values) {
-            FieldEncoder.appendObject(writer, value, SqliteAffinity.BLOB);
-        }
-        return finishRecord(writer, new RecordReader());
+        return FieldEncoder.createRecord(values, SqliteAffinity.BLOB);
     }
 
     /** Returns the JDBC value of a field. */

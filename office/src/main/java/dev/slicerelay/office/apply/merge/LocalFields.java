@@ -1,7 +1,10 @@
 package dev.slicerelay.office.apply.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
@@ -58,9 +61,12 @@ final class LocalFields {
 
     private RecordReader createDefaultRow() throws IOException {
         RecordWriter row = new RecordWriter();
-        row.startRecord();
-        for (int field = 0; field < insertedValues.length; field++) {
-            appendDefault(row, field);
+        for (RecordReader value : insertedValues) {
+            if (value == null) {
+                row.appendNull();
+            } else {
+                row.appendField(value, 0);
+            }
         }
         return Fields.finishRecord(row, new RecordReader());
     }
@@ -83,13 +89,13 @@ final class LocalFields {
         return insertDeclineReason;
     }
 
-    /** Appends the default of a local field, or NULL for another field. */
-    void appendDefault(RecordWriter row, int field) {
-        RecordReader value = insertedValues[field];
-        if (value == null) {
-            row.appendNull();
-        } else {
-            row.appendField(value, 0);
+    /** Sets each local field of each row to its default. */
+    void setDefaults(RecordBatch batch) {
+        for (int field : localFields) {
+            RecordReader value = requireNonNull(insertedValues[field]);
+            for (int row = 0; row < batch.getRowCount(); row++) {
+                batch.setField(row, field, value);
+            }
         }
     }
 

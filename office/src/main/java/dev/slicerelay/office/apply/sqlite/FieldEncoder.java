@@ -3,101 +3,134 @@ package dev.slicerelay.office.apply.sqlite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.RecordBatch;
+import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to a record what SQLite would store in a column for the result of {@link ValueCodec#encodeValue}. It selects the
- * conversion once, and allocates nothing for an ordinary value. Not thread-safe.
+ * Encodes one column of chunks as SQLite would store the results of {@link ValueCodec#encodeValue}. It allocates nothing for an
+ * ordinary value. Not thread-safe.
  */
 public final class FieldEncoder {
-    // A switch on an enum costs the C1 compiler three more loads for each value.
-    private static final int INTEGER = 0;
-    private static final int NUMBER = 1;
-    private static final int TEMPORAL = 2;
-    private static final int TEXT = 3;
-    private static final int BLOB = 4;
-    private static final int AMOUNT = 5;
-
     private final SqliteValueCodec codec;
     private final Column column;
     private final SqliteAffinity affinity;
     private final int index;
-    private final int conversion;
+    private final int field;
 
-    /** Encodes the value at {@code index} of each row. {@code localType} must be {@link ValueCodec#isExactType exact}. */
-    public FieldEncoder(ValueCodec codec, Column column, String localType, int index) {
+    /** Encodes the column at {@code index} of a chunk as {@code field}, whose type must be {@link ValueCodec#isExactType exact}. */
+    public FieldEncoder(ValueCodec codec, Column column, int index, int field, String localType) {
         this.codec = (SqliteValueCodec) codec;
         this.column = SqliteValueCodec.getBoundColumn(column, localType);
         this.index = index;
+        this.field = field;
         affinity = SqliteAffinity.fromType(localType);
-        conversion = switch (this.column.kind()) {
-            case INTEGER, BOOLEAN -> INTEGER;
-            case REAL, DOUBLE, DECIMAL -> NUMBER;
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TEMPORAL;
-            case NUMERIC, PADDED_TEXT, TEXT -> TEXT;
-            case BYTES -> BLOB;
-            case AMOUNT -> AMOUNT;
-        };
     }
 
-    /** Appends the value of the current row of {@code rows}. */
-    public void appendValue(RecordWriter output, RowBlock rows) {
-        if (rows.isNull(index)) {
-            output.appendNull();
-            return;
-        }
-        if (conversion <= TEMPORAL) {
-            long value = rows.getLong(index);
-            if (Surrogates.matchesForm(value)) {
-                appendRareValue(output, rows);
-            } else if (conversion == INTEGER) {
-                output.appendInteger(value);
-            } else if (conversion == TEMPORAL) {
-                byte[] text = codec.formatTemporal(column, value);
-                output.appendText(text, 0, text.length);
-            } else {
-                appendUnlessNan(output, SqliteValueCodec.convertNumber(column, value), affinity, rows);
+    /** Sets the field in each row of {@code batch}, which holds those of {@code rows} from {@code firstRow} on. */
+    public void encodeValues(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
+        long[] values = rows.getValues(index);
+        boolean hasSkippedNumbers = false;
+        switch (column.kind()) {
+            case INTEGER, BOOLEAN -> batch.setIntegers(field, values, firstRow);
+            case NUMERIC, PADDED_TEXT, TEXT, BYTES ->
+                batch.setByteStrings(field, values, firstRow, column.kind() != ValueKind.BYTES);
+            case REAL, DOUBLE, DECIMAL, AMOUNT -> hasSkippedNumbers = !encodeNumbers(rows, firstRow, batch);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
+                for (int row = 0; row < batch.getRowCount(); row++) {
+                    if (!Surrogates.matchesForm(values[firstRow + row])) {
+                        batch.setText(row, field, codec.formatTemporal(column, values[firstRow + row]));
+                    }
+                }
             }
-            return;
         }
-        int offset = rows.getOffset(index);
-        int length = rows.getLength(index);
-        if (Surrogates.matchesForm(rows.getArray(), offset, length)) {
-            appendRareValue(output, rows);
-        } else if (conversion == TEXT) {
-            output.appendText(rows.getArray(), offset, length);
-        } else if (conversion == BLOB) {
-            output.appendBlob(rows.getArray(), offset, length);
-        } else {
-            appendUnlessNan(
-                    output,
-                    SqliteAmounts.parseShortAmount(rows.getArray(), offset, length),
-                    SqliteAffinity.NUMERIC,
-                    rows);
+        if (hasSkippedNumbers || rows.hasNulls(index) || hasSurrogate(rows, firstRow, batch.getRowCount())) {
+            correctRareValues(rows, firstRow, batch, hasSkippedNumbers);
         }
     }
 
-    private void appendUnlessNan(RecordWriter output, double number, SqliteAffinity numberAffinity, RowBlock rows) {
-        if (Double.isNaN(number)) {
-            appendRareValue(output, rows);
-        } else {
-            appendNumber(output, number, numberAffinity);
+    /** Returns false if it has skipped a value that is not stored as a number, or that needs exact arithmetic. */
+    private boolean encodeNumbers(RowBlock rows, int firstRow, RecordBatch batch) {
+        long[] values = rows.getValues(index);
+        boolean prefersInteger = affinity == SqliteAffinity.NUMERIC || column.kind() == ValueKind.AMOUNT;
+        boolean isComplete = true;
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            double number = convertNumber(rows, values[firstRow + row]);
+            if (Double.isNaN(number)) {
+                isComplete = false;
+            } else if (prefersInteger && isStoredAsInteger(number)) {
+                batch.setInteger(row, field, (long) number);
+            } else {
+                batch.setReal(row, field, number);
+            }
+        }
+        return isComplete;
+    }
+
+    private double convertNumber(RowBlock rows, long value) {
+        return column.kind() == ValueKind.AMOUNT
+                ? SqliteAmounts.parseShortAmount(rows.getArray(), (int) (value >>> Integer.SIZE), (int) value)
+                : SqliteValueCodec.convertNumber(column, value);
+    }
+
+    private boolean hasSurrogate(RowBlock rows, int firstRow, int rowCount) {
+        long[] values = rows.getValues(index);
+        boolean isLong = rows.isLong(index);
+        for (int row = firstRow; row < firstRow + rowCount; row++) {
+            long value = values[row];
+            if (isLong
+                    ? Surrogates.matchesForm(value)
+                    : Surrogates.matchesForm(rows.getArray(), (int) (value >>> Integer.SIZE), (int) value)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sets the NULLs, and the values that need {@link ValueCodec#encodeValue} itself. */
+    private void correctRareValues(RowBlock rows, int firstRow, RecordBatch batch, boolean hasSkippedNumbers)
+            throws IOException {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            rows.moveTo(firstRow + row);
+            if (rows.isNull(index)) {
+                batch.setNull(row, field);
+            } else if (hasSurrogate(rows, firstRow + row, 1)
+                    || (hasSkippedNumbers && Double.isNaN(convertNumber(rows, rows.getLong(index))))) {
+                batch.setField(
+                        row,
+                        field,
+                        createRecord(Collections.singletonList(codec.encodeValue(column, rows, index)), affinity));
+            }
         }
     }
 
-    private void appendRareValue(RecordWriter output, RowBlock rows) {
-        appendObject(output, codec.encodeValue(column, rows, index), affinity);
+    /** Returns a record of JDBC values; see {@link #appendObject}. */
+    public static RecordReader createRecord(List<? extends @Nullable Object> values, SqliteAffinity affinity)
+            throws IOException {
+        RecordWriter writer = new RecordWriter();
+        for (Object value : values) {
+            appendObject(writer, value, affinity);
+        }
+        writer.finishRecord();
+        RecordReader reader = new RecordReader();
+        reader.wrapRecord(writer.getBytes(), writer.getOffset(), writer.getLength());
+        return reader;
     }
 
     /** Appends a JDBC value. {@code affinity} must not convert it between text and a number. */
     public static void appendObject(RecordWriter output, @Nullable Object value, SqliteAffinity affinity) {
         switch (value) {
             case null -> output.appendNull();
-            case Double number -> appendNumber(output, number, affinity);
+            case Double number
+            when affinity != SqliteAffinity.NUMERIC || !isStoredAsInteger(number) -> output.appendReal(number);
             case Number number -> output.appendInteger(number.longValue());
             case byte[] bytes -> output.appendBlob(bytes, 0, bytes.length);
             default -> {
@@ -107,15 +140,9 @@ public final class FieldEncoder {
         }
     }
 
-    private static void appendNumber(RecordWriter output, double number, SqliteAffinity affinity) {
+    /** Returns whether NUMERIC affinity converts {@code number}. */
+    private static boolean isStoredAsInteger(double number) {
         long integer = (long) number;
-        if (affinity == SqliteAffinity.NUMERIC
-                && (double) integer == number
-                && integer != Long.MIN_VALUE
-                && integer != Long.MAX_VALUE) {
-            output.appendInteger(integer);
-        } else {
-            output.appendReal(number);
-        }
+        return (double) integer == number && integer != Long.MIN_VALUE && integer != Long.MAX_VALUE;
     }
 }

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Message;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -256,6 +257,29 @@ class PageMergeTest {
         assertThat(office.queryRows(
                         "SELECT freelist_count * page_size > 8000000 FROM pragma_freelist_count, pragma_page_size"))
                 .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {126, 127, 1500})
+    void wideRowsAreMerged(int columnCount) throws SQLException {
+        String values = SqlText.joinRange(columnCount - 1, "|", column -> String.valueOf(column * column));
+        office.setSchema(TestSchemas.parseSchema(
+                "wide: " + SqlText.joinRange(columnCount, "; ", column -> "c" + column + " integer")));
+
+        assertMerged("+wide|1|" + values, "+wide|2|" + values);
+
+        assertThat(office.queryRows("SELECT * FROM wide")).containsExactly("1|" + values, "2|" + values);
+    }
+
+    @Test
+    void reconciliationDeletesARowWithAnInvalidKey() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("holiday: day date key; name text key"));
+        assertMerged("+holiday|2024-02-29|leap");
+        office.editByHand("INSERT INTO holiday VALUES ('tomorrow', x'01')");
+
+        assertThat(office.reconcileRows("holiday|2024-02-29|leap")).isEqualTo(1);
+
+        assertThat(office.findMergeWarning()).isEmpty();
     }
 
     @Test
