@@ -27,6 +27,19 @@ The first gainer's 0.42 s is its share: 12 transfers of 10 MB and the first buff
 transfers share it equally, as before; applying is then a small part of the time. Links between 26 and about 150 Mbit/s are together
 limited to that rate. A controller for the number of turns was not built, because a move is over before it could converge.
 
+## On the fleet
+
+One run of two moves for each commit. Other changes lie between the two commits, and the second run had one slow host.
+
+| Gainers' last chunk, s | First move: median | Last | Second move: median | Last |
+|---|---|---|---|---|
+| c4f6942, without turns | 3.2 | 4.5 | 2.3 | 3.0 |
+| c3b0e8f, with turns | 3.0 | 4.6 | 2.3 | 3.4 |
+
+The model's gain did not appear. A relay averaged only 180 to 240 MB/s, about the rate of turns that time out. Either the network
+was the limit, and a longer timeout would restore the order, or the turns or the relay's processors were, and it would cost time.
+The constants stay until the share of turns that time out has been measured.
+
 ## Behind a load balancer
 
 An interrupted load restarted whenever the next connection reached another relay, so it never ended on a link that broke every 5 s.

@@ -16,6 +16,8 @@ row or a wrong assumption by the relay can therefore only fail the delivery. The
 reconnects with an error, as after any failure, and then gets whole rows for ten minutes. One whole delivery would not be enough,
 because an update writes only its changed columns, and each reconnection would interrupt the audit that repairs the others.
 
+An update of two rows, one with 1.1 MB of such values, took 368 to 542 bytes on the wire in four samples, heartbeats included.
+
 ## Costs
 
 The office reads and compresses the value once more, and does not apply such a delivery while it arrives. Catch-ups from the log,
