@@ -38,9 +38,14 @@ A delivery could hold SQLite's write lock while it waited for the network, or fo
 - `MachineQueue` gives the turn before the transaction. Its file is in `/dev/shm`, which `PrivateTmp` does not hide. A delete
 no longer suspends others; it just does not wait.
 
-Turns were kept. In the first `fleet` run with page merges, which took none, each merge lasted 2 to 4.7 s, and those of the 187
-first loads on a machine 30 to 70 s. The queue
-also tells the machine's other offices to take fewer live deliveries.
+The queue also tells the machine's other offices to take fewer live deliveries. It stays, by one `fleet` run of two moves each way:
+
+| | With the queue | Without |
+|---|---|---|
+| Move, s | 10.9, 10.3 | 12.8, 10.0 |
+| Median gainer, s | 6.4, 4.9 | 9.0, 7.0 |
+| Last loser, s | 5.6, 4.0 | 10.5, 4.8 |
+| Worst uninvolved office's p99, s | 0.94, 0.97 | 2.9, 1.8 |
 
 The cost falls on an office with a trigger on a slow link: its move now takes the transfer plus the apply, up to 5 s more.
 
