@@ -15,6 +15,7 @@ final class SharedRange {
     private static final int CONTAINER_OVERHEAD_BYTES = 48;
 
     private final int firstRow;
+    private final int slotLimit;
     private final @Nullable Container[] rowsBySlot;
     private final int[] buckets;
     private final long[] hashes;
@@ -24,6 +25,7 @@ final class SharedRange {
     SharedRange(SliceView view, int table, int firstRow) {
         this.firstRow = firstRow;
         SliceView.StoredRange stored = view.readStoredRange(table, firstRow);
+        slotLimit = stored.slotLimit();
         rowsBySlot = invertSets(stored);
         long memberCount = 0;
         long containerBytes = 0;
@@ -33,7 +35,7 @@ final class SharedRange {
                 rows = rows.runOptimize();
                 rows.trim();
                 rowsBySlot[slot] = rows;
-                memberCount += slot < stored.slotLimit() ? rows.getCardinality() : 0;
+                memberCount += slot < slotLimit ? rows.getCardinality() : 0;
                 containerBytes += (long) CONTAINER_OVERHEAD_BYTES + rows.getSizeInBytes();
             }
         }
@@ -80,9 +82,9 @@ final class SharedRange {
         return byteCount;
     }
 
-    /** Returns false for an office that was created after this range. */
+    /** Returns false for an office that was created after this range: the batches before its creation have no masks for its slot. */
     boolean coversSlot(int slot) {
-        return slot < rowsBySlot.length;
+        return slot < slotLimit;
     }
 
     /** Returns the ids of the office's rows, in a bitmap that the caller owns. */

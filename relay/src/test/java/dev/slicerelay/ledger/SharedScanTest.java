@@ -25,8 +25,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Comparisons at old and new horizons must find no difference from a model, whenever their shared ranges were read. */
 class SharedScanTest {
@@ -63,12 +64,17 @@ class SharedScanTest {
 
     private record OpenView(SliceView view, int office, Map<Integer, byte[]> rows) {}
 
-    @Test
-    void viewsOlderAndNewerThanSharedRangesAreExact(@TempDir Path directory) throws IOException {
+    /** The last batch creates an office. With 64 earlier offices its slot is in a new bitmap word, and with 63 it is not. */
+    @ParameterizedTest
+    @ValueSource(ints = {63, 64})
+    void viewsOlderAndNewerThanSharedRangesAreExact(int officeCount, @TempDir Path directory) throws IOException {
         IntStream.range(0, ROW_COUNT).forEach(id -> rows.put(id, encodeRow(id, id / 3 % 64)));
         try (Mirror mirror = Mirror.create(directory.resolve("store"), DEFINITION)) {
             mirror.loadRows(
-                    0, IntStream.range(0, 64).mapToObj(id -> encodeRow(id, 0)).toList());
+                    0,
+                    IntStream.range(0, officeCount)
+                            .mapToObj(id -> encodeRow(id, 0))
+                            .toList());
             mirror.loadRows(ITEM, List.copyOf(rows.values()));
             mirror.loadRows(LINE, List.copyOf(rows.values()));
             mirror.commitBatch(new Position(1, 1, 1));
@@ -82,7 +88,7 @@ class SharedScanTest {
             List<OpenView> views = new ArrayList<>();
             for (int horizon = 2; horizon < 10; horizon++) {
                 // The office of the last view has a slot beyond those of the shared ranges.
-                int office = 55 + horizon;
+                int office = officeCount - 9 + horizon;
                 mirror.upsertRow(0, encodeRow(office, 0));
                 changeRows(mirror);
                 Position position = new Position(1, horizon, horizon);
