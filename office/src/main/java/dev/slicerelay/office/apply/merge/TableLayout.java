@@ -1,7 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
-import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.SqliteAffinity;
 import dev.slicerelay.protocol.Operation;

@@ -30,7 +30,8 @@ class DeliveryTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT name, amount FROM product JOIN price ON product_id = product.id"))
                 .containsExactly("Apricot|1.25");
         assertThat(office.getDatabase().getReport())
-                .isEqualTo(new OfficeReport(new Position(7, 2, 0), 2, 0, 0, 0, List.of(), engine == TestOffice.Engine.POSTGRES, ""));
+                .isEqualTo(new OfficeReport(
+                        new Position(7, 2, 0), 2, 0, 0, 0, List.of(), engine == TestOffice.Engine.POSTGRES, ""));
         assertThat(office.getDatabase().getSchema()).isEqualTo(TestSchemas.SHOP);
     }
 
