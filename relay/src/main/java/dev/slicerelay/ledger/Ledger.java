@@ -203,7 +203,8 @@ public final class Ledger {
      * @param checkpointHorizon the horizon of the last complete checkpoint, from which the log can still be opened too
      */
     public CompletableFuture<Void> flushLog(long checkpointHorizon) {
-        CompletableFuture<Runnable> sealed = recorded.thenApply(_ -> log.prepareFlush(checkpointHorizon));
+        CompletableFuture<Runnable> sealed =
+                recorded.thenApplyAsync(_ -> log.prepareFlush(checkpointHorizon), options.fileExecutor());
         recorded = sealed.thenRun(() -> {});
         return sealed.thenAcceptAsync(Runnable::run, options.fileExecutor());
     }

@@ -59,7 +59,8 @@ final class SharedRowStore {
         this.images = images;
         this.options = options;
         maxByteCount = options.getCacheBytes();
-        encoder = new SelectionEncoder(maxByteCount, options.nanoClock());
+        // The encoder adds half of its argument for chunks.
+        encoder = new SelectionEncoder(maxByteCount * 2 / 3, options.nanoClock());
     }
 
     /** Returns the office's selections from {@code batch} in entry order. The caller sorts their rows, and closes them. */
