@@ -40,8 +40,14 @@ public final class WalSnapshot {
             if ((int) (position.salt() >> Integer.SIZE) != (int) (start.salt() >> Integer.SIZE) + 1) {
                 throw new IOException("the WAL was deleted, or restarted more than once");
             }
-            int lastFrame = (int) ((files.wal().length() - getFrameOffset(1)) / getFrameBytes());
-            scan.scanFrames(start.salt(), start.frameCount() + 1, lastFrame);
+            long walBytes = files.wal().length();
+            int lastFrame = (int) ((walBytes - getFrameOffset(1)) / getFrameBytes());
+            // A restart truncates the file to the journal_size_limit of the connection that commits.
+            if (scan.scanFrames(start.salt(), start.frameCount() + 1, lastFrame) == lastFrame
+                    && (walBytes != getFrameOffset(lastFrame + 1)
+                            || readFrameHeader(lastFrame).getInt(Integer.BYTES) == 0)) {
+                throw new IOException("the previous WAL was truncated after frame " + lastFrame);
+            }
         }
         int firstFrame = isSameLog ? start.frameCount() + 1 : 1;
         if (scan.scanFrames(position.salt(), firstFrame, position.frameCount()) != position.frameCount()) {

@@ -35,6 +35,10 @@ class SqliteWriteMonitorTest {
             EDIT + ";PRAGMA wal_checkpoint(RESTART);" + SALE,
             EDIT + ";PRAGMA wal_checkpoint(RESTART);INSERT INTO sale (note) VALUES (zeroblob(4000000))",
             "PRAGMA wal_checkpoint(RESTART);" + EDIT + ";PRAGMA wal_checkpoint(RESTART);" + SALE,
+            // The restart truncates the WAL between the last examined frame and the edit.
+            "PRAGMA wal_autocheckpoint = 0;PRAGMA journal_size_limit = 1048576;"
+                    + "INSERT INTO sale (note) SELECT zeroblob(200) FROM product, product LIMIT 8000;"
+                    + EDIT + ";PRAGMA wal_checkpoint(RESTART);" + SALE,
             EDIT + ";PRAGMA wal_checkpoint(TRUNCATE)",
             EDIT + ";PRAGMA wal_checkpoint(TRUNCATE);" + SALE,
             EDIT + ";VACUUM",
