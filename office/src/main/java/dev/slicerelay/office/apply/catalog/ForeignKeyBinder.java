@@ -14,6 +14,7 @@ import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -132,11 +133,11 @@ final class ForeignKeyBinder {
         }
         BoundTable parent = findBoundTable(localParent);
         if (parent != null) {
-            addChildLink(parent, createLocalChildLink(key, localChild, parent));
+            addLocalChildLinks(key, localChild, parent);
         }
     }
 
-    private static ChildLink createLocalChildLink(LocalForeignKey key, LocalTable child, BoundTable parent) {
+    private static void addLocalChildLinks(LocalForeignKey key, LocalTable child, BoundTable parent) {
         List<String> labelColumns = child.getPrimaryKey().isEmpty() ? key.childColumns() : child.getPrimaryKey();
         String outputs = SqlText.joinEach(labelColumns, ", ", column -> "c." + SqlText.quoteName(column));
         RowMapper<String> labelMapper = result -> {
@@ -148,8 +149,9 @@ final class ForeignKeyBinder {
         };
         String from = key.child().toSql() + " c";
         List<Integer> columns = parent.findColumns(key.parentColumns());
+        boolean mayDiffer = mayCompareDifferently(key, child, parent.getLocal());
         List<Lookup.Match> matches;
-        if (columns.contains(-1) || (isKey(parent, columns) && hasDifferentTypes(key, child, parent.getLocal()))) {
+        if (columns.contains(-1) || (isKey(parent, columns) && mayDiffer)) {
             // Images do not have the value of a local column. And in SQLite, only a join finds '7' as a child of 7.
             columns = parent.getTable().keyColumns();
             from += " JOIN " + parent.getSqlName() + " p ON " + key.formatJoin("c");
@@ -158,13 +160,64 @@ final class ForeignKeyBinder {
         } else {
             matches = matchLocalColumns(child, "c.", key.childColumns(), parent, columns);
         }
-        return new ChildLink(
-                null,
-                new Lookup(outputs, from, matches, false),
-                labelMapper,
-                createSuccessorLookup(parent, columns),
-                false,
-                key.defersUpdate());
+        Lookup successorLookup = createSuccessorLookup(parent, columns);
+        addChildLink(
+                parent,
+                new ChildLink(
+                        null,
+                        new Lookup(outputs, from, matches, false),
+                        labelMapper,
+                        successorLookup,
+                        false,
+                        key.defersUpdate()));
+        // Only a SQLite table has a definition.
+        if (!mayDiffer || child.definition().isEmpty()) {
+            return;
+        }
+        // These find the children that the first lookup misses. They read the old parent, so none is deferred.
+        List<Lookup.Match> parentMatches = matchLocalColumns(
+                parent.getLocal(), "p.", SqlText.getColumnNames(parent.getTable(), columns), parent, columns);
+        for (String condition : listIndirectJoins(key, child, parent.getLocal(), successorLookup != null)) {
+            String tables = key.child().toSql() + " c JOIN " + parent.getSqlName() + " p ON " + condition;
+            addChildLink(
+                    parent,
+                    new ChildLink(
+                            null,
+                            new Lookup(outputs, tables, parentMatches, false),
+                            labelMapper,
+                            successorLookup,
+                            false,
+                            false));
+        }
+    }
+
+    private static List<String> listIndirectJoins(
+            LocalForeignKey key, LocalTable child, LocalTable parent, boolean isLookupByValue) {
+        List<String> conditions = new ArrayList<>();
+        List<String> directMatches = new ArrayList<>();
+        for (int index = 0; index < key.childColumns().size(); index++) {
+            String childName = key.childColumns().get(index);
+            String parentName = key.parentColumns().get(index);
+            String childValue = "c." + SqlText.quoteName(childName);
+            directMatches.add(childValue + " = +p." + SqlText.quoteName(parentName));
+            if (parent.getColumn(parentName).type().matches("(?is).*(CHAR|CLOB|TEXT).*")
+                    && child.getColumn(childName).type().matches("(?is)|ANY|.*BLOB.*")) {
+                // A comparison of these two columns converts neither. Only numbers sort before the empty text.
+                conditions.add(key.formatJoin("+c") + " AND " + childValue + " < ''");
+            }
+        }
+        if (isLookupByValue) {
+            conditions.add(key.formatJoin("c") + " AND NOT (" + String.join(" AND ", directMatches) + ")");
+        }
+        return conditions;
+    }
+
+    /** SQLite matches a child by its parent's affinity and collation. A column's type does not include its collation. */
+    private static boolean mayCompareDifferently(LocalForeignKey key, LocalTable child, LocalTable parent) {
+        return hasDifferentTypes(key, child, parent)
+                || (child.definition() + parent.definition())
+                        .toUpperCase(Locale.ROOT)
+                        .contains("COLLATE");
     }
 
     private static boolean hasDifferentTypes(LocalForeignKey key, LocalTable child, LocalTable parent) {
