@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ record BoundReference(
         List<Integer> childFields = child.findFields(reference.childColumns());
         List<Integer> parentFields = parent.findFields(reference.parentColumns());
         TreeLayout parentTree = reference.hasMixedTypes() ? null : parent.findUniqueTree(parentFields);
-        if (parentTree == null) {
+        if (parentTree == null || hasAmbiguousCollation(parent, parentTree)) {
             return new BoundReference(reference, childFields, parentFields, null, null);
         }
         List<Integer> orderedChildFields = mapFields(parentTree, parentFields, childFields);
@@ -35,6 +36,8 @@ record BoundReference(
             for (int pair = 0; findsAllChildren && pair < childFields.size(); pair++) {
                 findsAllChildren =
                         child.getAffinity(childFields.get(pair)) == parent.getAffinity(parentFields.get(pair))
+                                && child.hasKnownAffinity(childFields.get(pair))
+                                && parent.hasKnownAffinity(parentFields.get(pair))
                                 && childTree.getCollation(childFields.get(pair))
                                         == parentTree.getCollation(parentFields.get(pair))
                                 && childFields.indexOf(childFields.get(pair)) == pair;
@@ -49,6 +52,17 @@ record BoundReference(
             }
         }
         return new BoundReference(reference, orderedChildFields, parentFields, parentTree, null);
+    }
+
+    /** Returns whether the referenced columns may have the collations of another unique index than {@code tree}. */
+    private static boolean hasAmbiguousCollation(TableLayout parent, TreeLayout tree) {
+        List<Integer> fields = tree.getUniqueFields();
+        return SqliteTableDefinition.findFirstKeyword(parent.local().definition(), List.of("COLLATE")) != null
+                && parent.listTrees().stream()
+                        .anyMatch(other -> other.uniqueFieldCount() == fields.size()
+                                && other.startsWithFields(fields)
+                                && fields.stream()
+                                        .anyMatch(field -> other.getCollation(field) != tree.getCollation(field)));
     }
 
     /** Returns the counterpart in {@code otherFields} of each leading field of {@code tree}, which starts with {@code fields}. */

@@ -5,6 +5,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.KeyOrder;
@@ -12,6 +13,7 @@ import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,8 @@ final class SchemaCreation {
     private final List<SchemaRow> createdObjects;
     private final Map<String, TreeLayout> trees = new HashMap<>();
     private final LayoutCatalog catalog;
+    private final SqlSession session;
+    private final List<TableName> existingTables = new ArrayList<>();
 
     private record SchemaRow(
             long rowid,
@@ -38,16 +42,14 @@ final class SchemaCreation {
 
     /** Runs {@code createSchema} in the open transaction, which the caller must roll back. */
     SchemaCreation(Dialect dialect, Schema schema, SqlAction createSchema) throws SQLException {
-        SqlSession session = dialect.getSession();
+        session = dialect.getSession();
         List<SchemaRow> before = readObjects(session);
         for (Table table : schema.tables()) {
-            if (session.hasRows("SELECT 1 FROM pragma_table_info(?)", table.getDisplayName())
-                    && session.hasRows(
-                            "SELECT 1 FROM " + dialect.getTableName(table).toSql())) {
-                throw new MergeDeclinedException(
-                        dialect.getTableName(table), "has rows from before the first delivery");
+            if (session.hasRows("SELECT 1 FROM pragma_table_info(?)", table.getDisplayName())) {
+                existingTables.add(dialect.getTableName(table));
             }
         }
+        requireEmptyTables();
         createSchema.run();
         List<SchemaRow> after = readObjects(session);
         if (after.size() < before.size() || !after.subList(0, before.size()).equals(before)) {
@@ -59,6 +61,14 @@ final class SchemaCreation {
             for (TreeLayout tree :
                     catalog.getLayout(dialect.getTableName(table)).listTrees()) {
                 trees.put(tree.name(), tree);
+            }
+        }
+    }
+
+    private void requireEmptyTables() throws SQLException {
+        for (TableName table : existingTables) {
+            if (session.hasRows("SELECT 1 FROM " + table.toSql())) {
+                throw new MergeDeclinedException(table, "has rows from before the first delivery");
             }
         }
     }
@@ -80,7 +90,9 @@ final class SchemaCreation {
         return catalog;
     }
 
-    void createObjects(DatabaseEditor editor, SortSpace space) throws IOException {
+    void createObjects(DatabaseEditor editor, SortSpace space) throws IOException, SQLException {
+        // The write lock was released after the first check.
+        requireEmptyTables();
         ChangeSorter rows = new ChangeSorter(space, KeyOrder.ROWID);
         for (SchemaRow object : createdObjects) {
             TreeLayout tree = trees.get(object.name());

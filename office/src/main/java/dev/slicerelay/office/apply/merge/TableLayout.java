@@ -58,6 +58,11 @@ record TableLayout(
                 : SqliteAffinity.fromType(fields.get(field).type());
     }
 
+    /** The type ANY has NUMERIC affinity, except in a STRICT table. */
+    boolean hasKnownAffinity(int field) {
+        return field == ROWID || !fields.get(field).type().equalsIgnoreCase("ANY");
+    }
+
     List<TreeLayout> listTrees() {
         List<TreeLayout> trees = new ArrayList<>(indexes);
         trees.addFirst(tree);

@@ -86,9 +86,13 @@ final class TableMerge implements ChangeListener {
 
     /** Returns entries that start with the values of {@code fields} that the merge adds or removes. Must precede all rows. */
     EntryChanges trackValues(List<Integer> fields, EntryChanges.Filter filter) {
-        for (EntryChanges projection : allProjections) {
-            if (projection.providesValues(fields, filter)) {
-                return projection;
+        for (int position = 0; position < allProjections.length; position++) {
+            // Under NOCASE, the added entry of 'A' supersedes the removed entry of 'a'.
+            if (allProjections[position].providesValues(fields, filter)
+                    && (filter == EntryChanges.Filter.ADDED
+                            || position >= layout.indexes().size()
+                            || layout.indexes().get(position).hasBinaryPrefix(fields.size()))) {
+                return allProjections[position];
             }
         }
         List<Integer> entryFields = new ArrayList<>(fields);

@@ -39,6 +39,10 @@ record TreeLayout(String name, List<Integer> fields, List<Collation> collations,
     }
 
     boolean hasBinaryUniqueFields() {
-        return Collections.frequency(collations.subList(0, uniqueFieldCount), Collation.BINARY) == uniqueFieldCount;
+        return hasBinaryPrefix(uniqueFieldCount);
+    }
+
+    boolean hasBinaryPrefix(int fieldCount) {
+        return Collections.frequency(collations.subList(0, fieldCount), Collation.BINARY) == fieldCount;
     }
 }

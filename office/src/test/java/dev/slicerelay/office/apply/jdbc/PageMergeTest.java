@@ -79,6 +79,19 @@ class PageMergeTest {
     }
 
     @Test
+    void rowInsertedWhileAFirstLoadIsPreparedDeclinesTheMerge() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY)");
+        office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+item|1")), () -> {
+            if (office.queryRows("SELECT id FROM item").isEmpty()) {
+                office.executeSql("INSERT INTO item VALUES (2)");
+            }
+        }));
+        assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
+        assertThat(office.findMergeWarning().orElseThrow()).contains("before the first delivery");
+    }
+
+    @Test
     void localWriterIsNotBlockedWhileRowsArePreparedAndKeepsItsValue() throws SQLException {
         loadShop();
         office.executeSql(
@@ -216,6 +229,54 @@ class PageMergeTest {
             assertThat(office.listExceptions()).containsExactly("RETAINED item|" + referencedId);
             office.deliverChanges(inserts);
         }
+    }
+
+    @Test
+    void changeOfAReferencedValueIsCheckedDespiteAnIndexThatIgnoresIt() throws SQLException {
+        loadShop();
+        office.executeSql("CREATE INDEX by_code ON product (code COLLATE NOCASE)");
+        assertDeclined("table label references", "~product|2|B|axe|1");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '@', textBlock = """
+            (ref ANY UNIQUE REFERENCES item ON DELETE CASCADE) STRICT    @ 7
+            (ref UNIQUE REFERENCES item (number) ON DELETE CASCADE)      @ 70
+            (ref TEXT UNIQUE REFERENCES item (code) ON DELETE CASCADE)   @ ab
+            (ref TEXT UNIQUE REFERENCES unit ON DELETE CASCADE)          @ kg
+            (ref TEXT UNIQUE REFERENCES tag ON DELETE CASCADE)           @ NEW
+            """)
+    void childIsMatchedByTheAffinityAndCollationOfItsParent(String definition, String value) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "item: id bigint; number bigint unique; code character(3) unique",
+                "unit: id character(3)",
+                "tag: id text"));
+        office.executeSql(
+                "CREATE TABLE tag (id TEXT COLLATE NOCASE PRIMARY KEY)",
+                "CREATE UNIQUE INDEX exact_tag ON tag (id COLLATE BINARY)");
+        assertMerged("+item|7|70|ab ", "+unit|kg ", "+tag|new");
+        office.executeSql(
+                "PRAGMA foreign_keys = ON",
+                "CREATE TABLE sale " + definition,
+                "INSERT INTO sale VALUES ('" + value + "')");
+        assertDeclined("table sale", "-item|7", "-unit|kg ", "-tag|new");
+        assertThat(office.queryRows("SELECT ref FROM sale")).containsExactly(value);
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+        assertThat(office.listExceptions()).singleElement().asString().startsWith("RETAINED");
+    }
+
+    @Test
+    void numberInAnUntypedChildRetainsItsTextParent() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id text; code text unique"));
+        assertMerged("+item|1|10", "+item|2|20", "+item|3|30");
+        office.executeSql(
+                "PRAGMA foreign_keys = ON",
+                "CREATE TABLE sale (item_id REFERENCES item, code REFERENCES item (code))",
+                "INSERT INTO sale VALUES (1, 20)");
+        assertDeclined("table sale references", "-item|1", "~item|2|21", "-item|3");
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("RETAINED item|1", "RETAINED item|2");
     }
 
     @Test
