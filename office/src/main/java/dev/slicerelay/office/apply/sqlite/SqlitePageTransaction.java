@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.sqlite;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.PageTransaction;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import dev.slicerelay.sqlitefile.wal.WalPosition;
 import dev.slicerelay.sqlitefile.wal.WalTransaction;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -25,6 +26,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
     private final WriteAheadLog log;
     private final LockMonitor lock;
     private final long initialDataVersion;
+    private final WalPosition startPosition;
     private final WalTransaction pages;
     private boolean closed;
 
@@ -57,6 +59,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
         this.session = session;
         this.log = log;
         initialDataVersion = log.readDataVersion();
+        startPosition = WalPosition.fromHeader(log.files().getWalIndex().readHeader());
         lock = new LockMonitor(((SQLiteConnection) session.getConnection()).getDatabase());
         pages = new WalTransaction(log.files().getWalFiles(), lock);
         lock.connection.addCommitListener(lock);
@@ -163,6 +166,6 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
         // ROLLBACK would adopt the new wal-index header and keep the cached pages, which the next commit would write
         // back.
         session.executeUpdate("COMMIT");
-        log.endPageCommit(initialDataVersion, published);
+        log.endPageCommit(initialDataVersion, startPosition, published);
     }
 }

@@ -108,7 +108,11 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
             return false;
         }
         WalSnapshot snapshot = new WalSnapshot(dialect.getLog().files().getWalFiles(), header);
-        BitSet pages = snapshot.listWrittenPages(start.position(), hasCommittedSinceMark);
+        // Searching for the end of a page merge would read all its frames from the disk.
+        WalPosition mergeEnd = hasCommittedSinceMark ? dialect.getLog().findPageCommitEnd(start.position()) : null;
+        BitSet pages = mergeEnd == null
+                ? snapshot.listWrittenPages(start.position(), hasCommittedSinceMark)
+                : snapshot.listWrittenPages(mergeEnd, false);
         if (!pages.isEmpty()) {
             PageOwnership.removeOwnedPages(snapshot::readPage, snapshot.getPageSize(), current.localRootPages(), pages);
         }

@@ -2,9 +2,11 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import dev.slicerelay.sqlitefile.wal.WalPosition;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions of the write connection, for as long as its database is in WAL mode. Not thread-safe. */
 final class WriteAheadLog {
@@ -16,6 +18,9 @@ final class WriteAheadLog {
 
     /** The part of {@code PRAGMA data_version} that this connection's page transactions have caused. */
     private long ownVersionCount;
+
+    private @Nullable WalPosition lastPageCommitStart;
+    private @Nullable WalPosition lastPageCommitEnd;
 
     private WriteAheadLog(SqlSession writer, DatabaseFiles files, WalCheckpointer checkpointer) {
         this.writer = writer;
@@ -82,7 +87,9 @@ final class WriteAheadLog {
      * Follows the COMMIT that ends a published page transaction. SQLite increments data_version once for all commits since
      * its last read, so the increment is ours only if {@code published} is still the last commit after that read.
      */
-    void endPageCommit(long previousDataVersion, WalIndexHeader published) throws SQLException {
+    void endPageCommit(long previousDataVersion, WalPosition start, WalIndexHeader published) throws SQLException {
+        lastPageCommitStart = start;
+        lastPageCommitEnd = WalPosition.fromHeader(published);
         writeLock.endTransaction();
         long increment = readDataVersion() - previousDataVersion;
         if (increment == 0) {
@@ -92,6 +99,12 @@ final class WriteAheadLog {
             ownVersionCount += increment;
         }
         checkpointer.startPassIfDue();
+    }
+
+    /** Returns the end of this connection's last page commit if its frames directly follow {@code start}, and otherwise null. */
+    @Nullable
+    WalPosition findPageCommitEnd(WalPosition start) {
+        return start.equals(lastPageCommitStart) ? lastPageCommitEnd : null;
     }
 
     void rollbackTransaction() throws SQLException {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Builds schemas from a compact notation. */
-final class TestSchemas {
+public final class TestSchemas {
     /** Kinds form a tree, a store and its manager form a cycle, and labels reference a unique key of products. */
     static final Schema SHOP = parseSchema(
             "kind: id bigint; name text; parent_id bigint > kind.id",
@@ -25,7 +25,7 @@ final class TestSchemas {
      * Parses tables of the form {@code name[#id]: column[#id] type [key] [unique] [required] [> table.column]; ...}. Ids
      * default to positions, and the key to the first column.
      */
-    static Schema parseSchema(String... definitions) {
+    public static Schema parseSchema(String... definitions) {
         List<Table> tables = new ArrayList<>();
         for (String definition : definitions) {
             tables.add(parseTable(definition, tables.size() + 1));

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.jdbc.TestSchemas;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalFiles;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
+import dev.slicerelay.sqlitefile.wal.WalPosition;
 import dev.slicerelay.sqlitefile.wal.WalTransaction;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -173,13 +175,32 @@ class PageTransactionTest {
                 .isTrue();
 
         long dataVersion = writer.getLog().readDataVersion();
+        WalPosition start = WalPosition.fromHeader(readHeader());
         WalIndexHeader published = publishIncrement();
         writer.getSession().executeSql("COMMIT");
         application.executeSql(INCREMENT);
-        writer.getLog().endPageCommit(dataVersion, published);
+        writer.getLog().endPageCommit(dataVersion, start, published);
         assertThat(writer.getWriteMonitor().pollWrites(EMPTY_SCHEMA))
                 .as("a write right after the unlock")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {INCREMENT, "INSERT INTO item VALUES (1, 1)"})
+    void classifiesTheNextWriteWithoutReadingItsOwnFrames(String sql) throws Exception {
+        Schema schema = TestSchemas.parseSchema("counter: value bigint");
+        writer.getWriteMonitor().pollWrites(schema);
+        long saltOffset = 32 + readHeader().getFrameCount() * (24 + application.queryLong("PRAGMA page_size")) + 8;
+        commitByPages(INCREMENT);
+        writer.getWriteMonitor().recordCommit();
+        // A scan of the frames would fail at this one, and report an edit.
+        try (RandomAccessFile wal = new RandomAccessFile(file + "-wal", "rw")) {
+            wal.seek(saltOffset);
+            wal.writeLong(~readHeader().getSalt());
+        }
+        application.executeSql(sql);
+
+        assertThat(writer.getWriteMonitor().pollWrites(schema)).isEqualTo(sql.equals(INCREMENT));
     }
 
     /** Pins the undocumented behavior that makes COMMIT the only safe way to unlock. */
