@@ -46,6 +46,10 @@ public final class ByteReader {
         byte[] bytes = array;
         int position = offset;
         int index = 0;
+        // Lengths and differences of keys often have one byte throughout a column.
+        for (int end = Math.min(count, bytes.length - position); index < end && bytes[position] >= 0; ) {
+            target[index++] = bytes[position++];
+        }
         // Each step decodes a varint of up to eight bytes with no branch that depends on its length.
         for (; index < count && position <= bytes.length - Long.BYTES; index++) {
             long word = (long) ByteWriter.LONG_VIEW.get(bytes, position);

@@ -7,6 +7,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -70,6 +71,11 @@ public final class ChunkCodec {
 
     /** Decodes {@code chunk}, or throws {@link MalformedDataException}. */
     public static RowBlock decodeChunk(Schema schema, Message.Chunk chunk) {
+        return decodeChunk(schema, chunk, new ArrayList<>());
+    }
+
+    /** Keeps the result's arrays in {@code columnBuffers}, so the next call with that list invalidates the result. */
+    public static RowBlock decodeChunk(Schema schema, Message.Chunk chunk, List<long[]> columnBuffers) {
         if (chunk.table() >= schema.tables().size()) {
             throw new MalformedDataException("chunk names table " + chunk.table() + " of "
                     + schema.tables().size());
@@ -80,7 +86,7 @@ public final class ChunkCodec {
         int decodedSize = input.readInt(MAX_DECODED_BYTES);
         int start = input.skip(0);
         if (decodedSize == 0) {
-            return new RowBlock(columns, chunk.rowCount(), payload, start);
+            return new RowBlock(columns, chunk.rowCount(), payload, start, columnBuffers);
         }
         if (!input.hasRemaining() || Zstd.getFrameContentSize(payload, start, payload.length - start) != decodedSize) {
             throw new MalformedDataException("compressed chunk does not have the declared size " + decodedSize);
@@ -91,6 +97,6 @@ public final class ChunkCodec {
         } catch (ZstdException e) {
             throw new MalformedDataException("chunk cannot be decompressed: " + e.getMessage(), e);
         }
-        return new RowBlock(columns, chunk.rowCount(), decoded, 0);
+        return new RowBlock(columns, chunk.rowCount(), decoded, 0, columnBuffers);
     }
 }

@@ -20,7 +20,7 @@ public final class RowBlock implements Row {
 
     private int currentRow;
 
-    RowBlock(List<Column> columns, int rowCount, byte[] data, int start) {
+    RowBlock(List<Column> columns, int rowCount, byte[] data, int start, List<long[]> columnBuffers) {
         this.rowCount = rowCount;
         this.data = data;
         this.columns = columns;
@@ -34,9 +34,13 @@ public final class RowBlock implements Row {
             int nullOffset = (flags & ChunkCodec.HAS_NULLS) == 0 ? -1 : input.skip((rowCount + 7) >>> 3);
             nullOffsets[column] = nullOffset;
             longColumns[column] = columns.get(column).kind().isLong();
-            values[column] = longColumns[column]
-                    ? readLongs(input, nullOffset, (flags & ChunkCodec.DELTA_ENCODED) != 0)
-                    : readByteStrings(input, nullOffset);
+            values[column] = reserveBuffer(columnBuffers, column);
+            readVarints(input, nullOffset, values[column]);
+            if (longColumns[column]) {
+                decodeLongs(values[column], nullOffset, (flags & ChunkCodec.DELTA_ENCODED) != 0);
+            } else {
+                readByteStrings(input, values[column]);
+            }
         }
         if (input.hasRemaining()) {
             throw new MalformedDataException("trailing bytes after a chunk of " + rowCount + " rows");
@@ -113,22 +117,28 @@ public final class RowBlock implements Row {
         return (data[bitmapOffset + (row >>> 3)] & (1 << (row & 7))) != 0;
     }
 
-    /** Returns the varint of each row, with 0 for a NULL. */
-    private long[] readVarints(ByteReader input, int nullOffset) {
+    private long[] reserveBuffer(List<long[]> buffers, int column) {
+        if (column == buffers.size()) {
+            buffers.add(new long[rowCount]);
+        } else if (buffers.get(column).length != rowCount) {
+            buffers.set(column, new long[rowCount]);
+        }
+        return buffers.get(column);
+    }
+
+    /** Reads the varint of each row into {@code result}, with 0 for a NULL. */
+    private void readVarints(ByteReader input, int nullOffset, long[] result) {
         int valueCount = rowCount;
         for (int row = 0; nullOffset >= 0 && row < rowCount; row++) {
             valueCount -= isBitSet(nullOffset, row) ? 1 : 0;
         }
-        long[] result = new long[rowCount];
         input.readVarints(result, valueCount);
         for (int row = rowCount - 1; row >= valueCount; row--) {
             result[row] = isBitSet(nullOffset, row) ? 0 : result[--valueCount];
         }
-        return result;
     }
 
-    private long[] readLongs(ByteReader input, int nullOffset, boolean delta) {
-        long[] result = readVarints(input, nullOffset);
+    private void decodeLongs(long[] result, int nullOffset, boolean delta) {
         long previousMask = delta ? -1 : 0;
         long previous = 0;
         for (int row = 0; row < result.length; row++) {
@@ -137,11 +147,10 @@ public final class RowBlock implements Row {
                 result[row] = previous;
             }
         }
-        return result;
     }
 
-    private long[] readByteStrings(ByteReader input, int nullOffset) {
-        long[] result = readVarints(input, nullOffset);
+    /** Adds its offset to each length in {@code result}. */
+    private void readByteStrings(ByteReader input, long[] result) {
         int start = input.skip(0);
         long offset = start;
         for (int row = 0; row < result.length; row++) {
@@ -154,6 +163,5 @@ public final class RowBlock implements Row {
             offset += length;
         }
         input.skip((int) offset - start);
-        return result;
     }
 }

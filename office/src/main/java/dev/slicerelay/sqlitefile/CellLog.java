@@ -44,6 +44,22 @@ final class CellLog extends ChangeLog {
         return buffer;
     }
 
+    void addChanges(ChangeBlock source) throws IOException {
+        int[] bounds = source.bounds;
+        for (int start = 0; start < source.count; ) {
+            ChangeBlock block = reserveCell(source.getCellSize(start));
+            int freeCount = Math.min(block.highKeys.length, space.blockChangeCount) - block.count;
+            int maxEnd = Math.min(source.count, start + freeCount);
+            int minOffset = bounds[start] - block.bounds[block.count];
+            int end = start + 1;
+            while (end < maxEnd && bounds[end + 1] >= minOffset) {
+                end++;
+            }
+            block.copyChanges(source, start, end);
+            start = end;
+        }
+    }
+
     private void writeBuffer() throws IOException {
         if (buffer.count == 0) {
             return;

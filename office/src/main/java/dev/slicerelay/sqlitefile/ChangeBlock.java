@@ -75,6 +75,21 @@ final class ChangeBlock extends CellList {
         return offset;
     }
 
+    /** Adds a range of encoded changes for which there is capacity. */
+    void copyChanges(ChangeBlock source, int fromIndex, int toIndex) {
+        int length = toIndex - fromIndex;
+        System.arraycopy(source.highKeys, fromIndex, highKeys, count, length);
+        System.arraycopy(source.lowKeys, fromIndex, lowKeys, count, length);
+        System.arraycopy(source.deleteFlags, fromIndex, deleteFlags, count, length);
+        int shift = bounds[count] - source.bounds[fromIndex];
+        for (int index = 1; index <= length; index++) {
+            bounds[count + index] = source.bounds[fromIndex + index] + shift;
+        }
+        int offset = source.bounds[toIndex];
+        System.arraycopy(source.bytes, offset, bytes, offset + shift, source.bounds[fromIndex] - offset);
+        count += length;
+    }
+
     void copyChange(ChangeBlock source, int index) {
         source.encodeCells();
         int size = source.getCellSize(index);

@@ -33,14 +33,25 @@ public final class ChangeSorter {
         System.arraycopy(record, offset, block.bytes, block.bounds[block.count - 1] - length, length);
     }
 
+    /** Adds the encoded rows of {@code batch} to a rowid table. */
+    public void addRows(RecordBatch batch) throws IOException {
+        requireRowidOrder();
+        isEmpty = false;
+        cells.addChanges(batch.cells);
+    }
+
+    private void requireRowidOrder() {
+        if (order.isIndex()) {
+            throw new IllegalStateException("a sorter with an index order takes entries, not rows");
+        }
+    }
+
     public void addRowDelete(long rowid) throws IOException {
         addRowCell(rowid, 0, true);
     }
 
     private ChangeBlock addRowCell(long rowid, int length, boolean isDelete) throws IOException {
-        if (order.isIndex()) {
-            throw new IllegalStateException("a sorter with an index order takes entries, not rows");
-        }
+        requireRowidOrder();
         isEmpty = false;
         int lengthSize = Encoding.getVarintSize(length);
         int rowidSize = Encoding.getVarintSize(rowid);
@@ -97,6 +108,17 @@ public final class ChangeSorter {
         writer.appendInteger(rowid);
         writer.finishRecord();
         addEntry(writer.getBytes(), writer.getOffset(), writer.getLength(), isDelete);
+    }
+
+    /** Adds an entry of {@code field} and the rowid for each row of {@code batch}, or returns false and adds none. */
+    public boolean tryAddIntegerEntries(RecordBatch batch, int field) throws IOException {
+        long[] entries = packsEntries ? batch.packEntries(field) : null;
+        if (entries == null) {
+            return false;
+        }
+        isEmpty = false;
+        packedEntries.addEntries(entries, batch.getRowCount());
+        return true;
     }
 
     public boolean isEmpty() {

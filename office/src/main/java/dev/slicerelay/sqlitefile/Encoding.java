@@ -47,12 +47,7 @@ final class Encoding {
 
     /** Writes {@code value}, for which {@link #getVarintSize} returned {@code size}. */
     static void writeVarint(byte[] bytes, int offset, long value, int size) {
-        int index = offset + size - 1;
-        boolean isFull = size == MAX_VARINT_SIZE;
-        bytes[index] = (byte) (isFull ? value : value & 127);
-        for (long rest = isFull ? value >>> 8 : value >>> 7; index > offset; rest >>>= 7) {
-            bytes[--index] = (byte) (rest | 128);
-        }
+        prependVarint(bytes, offset + size, value);
     }
 
     /** Returns the offset after the varint. */
@@ -60,6 +55,29 @@ final class Encoding {
         int size = getVarintSize(value);
         writeVarint(bytes, offset, value, size);
         return offset + size;
+    }
+
+    /** Writes a varint that ends at {@code endOffset}, and returns its start. */
+    static int prependVarint(byte[] bytes, int endOffset, long value) {
+        if (value >>> 7 != 0) {
+            return prependLongVarint(bytes, endOffset, value);
+        }
+        bytes[endOffset - 1] = (byte) value;
+        return endOffset - 1;
+    }
+
+    private static int prependLongVarint(byte[] bytes, int endOffset, long value) {
+        int index = endOffset - 1;
+        boolean isFull = value >>> 56 != 0;
+        bytes[index] = (byte) (isFull ? value : value & 127);
+        for (long rest = isFull ? value >>> 8 : value >>> 7; rest != 0; rest >>>= 7) {
+            bytes[--index] = (byte) (rest | 128);
+        }
+        // Nine bytes hold 64 bits, and eight hold 56, so a value of 57 bits has an empty first group.
+        if (isFull && endOffset - index < MAX_VARINT_SIZE) {
+            bytes[--index] = (byte) 128;
+        }
+        return index;
     }
 
     static long readVarint(byte[] bytes, int offset) {

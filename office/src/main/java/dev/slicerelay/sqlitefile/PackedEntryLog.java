@@ -21,6 +21,18 @@ final class PackedEntryLog extends ChangeLog {
         buffer[count++] = entry;
     }
 
+    void addEntries(long[] entries, int entryCount) throws IOException {
+        for (int index = 0; index < entryCount; ) {
+            if (count == buffer.length) {
+                reserveEntry();
+            }
+            int length = Math.min(entryCount - index, buffer.length - count);
+            System.arraycopy(entries, index, buffer, count, length);
+            count += length;
+            index += length;
+        }
+    }
+
     private void reserveEntry() throws IOException {
         if (count == space.blockChangeCount) {
             writeBuffer();

@@ -1,17 +1,19 @@
 package dev.slicerelay.sqlitefile;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows whose values arrive column by column. Unlike {@link RecordWriter}, it needs no call and no unpredictable
  * branch for an ordinary value. The caller must set every field of every row, and may set one again.
  */
 public final class RecordBatch {
-    private static final VarHandle BIG_ENDIAN_LONGS =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    /** The bytes of a cell beside its fields: the varints of its length, its rowid and its header's size. */
+    private static final int MAX_CELL_OVERHEAD = 3 * Encoding.MAX_VARINT_SIZE;
+
+    /** The bytes of a field beside those of a byte string: a serial type and a number, or a longer serial type. */
+    private static final int MAX_FIELD_OVERHEAD = 1 + Long.BYTES;
     /** The values of a batch then stay in the first-level cache. */
     private static final int TARGET_VALUE_COUNT = 1024;
 
@@ -24,7 +26,13 @@ public final class RecordBatch {
     private int ownByteCount;
     private int fieldCount;
     private int rowCount;
-    private byte[] record = new byte[256];
+    private long sharedByteCount;
+    private final long[] packedEntries = new long[TARGET_VALUE_COUNT];
+    private final BitSet nullFields = new BitSet();
+    private final RecordReader reader = new RecordReader();
+
+    /** The result of {@link #encodeRows}. */
+    final ChangeBlock cells = new ChangeBlock(KeyOrder.ROWID);
 
     /** Starts a batch whose byte strings may be ranges of {@code bytes}. It has from 1 to {@code maxRowCount} rows. */
     public void startBatch(int newFieldCount, int maxRowCount, byte[] bytes) {
@@ -36,6 +44,8 @@ public final class RecordBatch {
         }
         sharedBytes = bytes;
         ownByteCount = 0;
+        sharedByteCount = 0;
+        nullFields.clear();
     }
 
     public int getRowCount() {
@@ -58,11 +68,26 @@ public final class RecordBatch {
             long range = ranges[fromIndex + row];
             values[index] = range >>> Integer.SIZE;
             types[index] = emptyType + 2 * (int) range;
+            sharedByteCount += (int) range;
         }
     }
 
     public void setNull(int row, int field) {
         setValue(row, field, SerialTypes.NULL, 0);
+        nullFields.set(field);
+    }
+
+    /** Sets {@code field} of all rows to NULL. */
+    public void setNulls(int field) {
+        for (int row = 0, index = field; row < rowCount; row++, index += fieldCount) {
+            types[index] = SerialTypes.NULL;
+        }
+        nullFields.set(field);
+    }
+
+    /** Returns whether {@code field} of any row has been set to NULL since {@link #startBatch}. */
+    public boolean hasNulls(int field) {
+        return nullFields.get(field);
     }
 
     public void setInteger(int row, int field, long value) {
@@ -87,8 +112,10 @@ public final class RecordBatch {
                     row, field, type, copyBytes(source.getBytes(), source.getFieldOffset(0), source.getFieldLength(0)));
         } else if (source.isReal(0)) {
             setReal(row, field, source.getReal(0));
+        } else if (source.isNull(0)) {
+            setNull(row, field);
         } else {
-            setValue(row, field, type, source.isNull(0) ? 0 : source.getInteger(0));
+            setValue(row, field, type, source.getInteger(0));
         }
     }
 
@@ -108,33 +135,89 @@ public final class RecordBatch {
         return ~start;
     }
 
-    /** Encodes a row, and positions {@code reader} on its record until the next call. */
-    public void encodeRow(int row, RecordReader reader) {
-        int firstIndex = row * fieldCount;
-        int[] offsets = reader.wrapTypes(types, firstIndex, fieldCount);
-        // A number is written as eight bytes, whose excess the next field overwrites.
-        if (record.length - Long.BYTES < offsets[fieldCount]) {
-            record = new byte[Math.addExact(offsets[fieldCount], 256)];
+    /** Encodes all rows, whose rowids are the elements of {@code rowids} from {@code fromIndex} on, or 0 if it is null. */
+    public void encodeRows(long @Nullable [] rowids, int fromIndex) {
+        long maxOverhead = rowCount * (MAX_CELL_OVERHEAD + (long) fieldCount * MAX_FIELD_OVERHEAD);
+        cells.count = 0;
+        cells.reserveCapacity(rowCount, Math.toIntExact(maxOverhead + sharedByteCount + ownByteCount));
+        cells.count = rowCount;
+        byte[] target = cells.bytes;
+        int offset = target.length;
+        for (int row = 0; row < rowCount; row++) {
+            long rowid = rowids == null ? 0 : rowids[fromIndex + row];
+            int firstIndex = row * fieldCount;
+            int recordOffset = prependHeader(firstIndex, target, prependValues(firstIndex, target, offset));
+            offset = Encoding.prependVarint(
+                    target, Encoding.prependVarint(target, recordOffset, rowid), offset - recordOffset);
+            cells.highKeys[row] = rowid;
+            cells.bounds[row + 1] = offset;
         }
-        byte[] target = record;
-        reader.setBytes(target);
-        int headerOffset = Encoding.writeVarint(target, 0, offsets[0]);
-        for (int field = 0; field < fieldCount; field++) {
-            int type = types[firstIndex + field];
-            long value = values[firstIndex + field];
-            int offset = offsets[field];
-            int size = offsets[field + 1] - offset;
-            if (type < 128) {
-                target[headerOffset++] = (byte) type;
-            } else {
-                headerOffset = Encoding.writeVarint(target, headerOffset, type);
-            }
+    }
+
+    /** Writes a row's values before {@code endOffset}, and returns their start. Backwards, no size is needed in advance. */
+    private int prependValues(int firstIndex, byte[] target, int endOffset) {
+        int offset = endOffset;
+        for (int index = firstIndex + fieldCount - 1; index >= firstIndex; index--) {
+            int type = types[index];
+            long value = values[index];
+            int size = SerialTypes.getSize(type);
             if (type < SerialTypes.EMPTY_BLOB) {
-                BIG_ENDIAN_LONGS.set(target, offset, value << (Long.SIZE - Byte.SIZE * size));
+                // The preceding fields and the header overwrite the excess bytes.
+                int low = (int) value;
+                target[offset - 1] = (byte) low;
+                target[offset - 2] = (byte) (low >> 8);
+                target[offset - 3] = (byte) (low >> 16);
+                if (size > 3) {
+                    target[offset - 4] = (byte) (low >> 24);
+                    Encoding.writeInt(target, offset - Long.BYTES, (int) (value >> Integer.SIZE));
+                }
             } else {
                 System.arraycopy(
-                        value < 0 ? ownBytes : sharedBytes, (int) (value < 0 ? ~value : value), target, offset, size);
+                        value < 0 ? ownBytes : sharedBytes, (int) (value ^ (value >> 63)), target, offset - size, size);
             }
+            offset -= size;
         }
+        return offset;
+    }
+
+    private int prependHeader(int firstIndex, byte[] target, int endOffset) {
+        int offset = endOffset;
+        for (int index = firstIndex + fieldCount - 1; index >= firstIndex; index--) {
+            offset = Encoding.prependVarint(target, offset, types[index]);
+        }
+        return Encoding.prependVarint(target, offset, RecordWriter.getHeaderSize(endOffset - offset));
+    }
+
+    /** Must follow {@link #encodeRows}. */
+    public long getRowid(int row) {
+        return cells.highKeys[row];
+    }
+
+    /** Must follow {@link #encodeRows}. The result is valid until the next call. */
+    public RecordReader readRecord(int row) throws DatabaseFormatException {
+        reader.wrapRecord(cells.bytes, cells.getPayloadOffset(row), cells.getPayloadSize(row));
+        return reader;
+    }
+
+    /**
+     * Returns each row's {@code field} and rowid as {@link PackedEntries}, in an array that the next call overwrites, or null
+     * if one is not packable.
+     */
+    long @Nullable [] packEntries(int field) {
+        long[] rowids = cells.highKeys;
+        for (int row = 0, index = field; row < rowCount; row++, index += fieldCount) {
+            int type = types[index];
+            long value = values[index];
+            if (type == SerialTypes.NULL) {
+                value = PackedEntries.NULL_VALUE;
+            } else if (!SerialTypes.isInteger(type) || !PackedEntries.isPackable(value)) {
+                return null;
+            }
+            if (!PackedEntries.isPackable(rowids[row])) {
+                return null;
+            }
+            packedEntries[row] = PackedEntries.packEntry(value, rowids[row], false);
+        }
+        return packedEntries;
     }
 }

@@ -78,38 +78,6 @@ public final class RecordReader {
         return true;
     }
 
-    /**
-     * Describes a record at offset 0 that is about to be written, and then passed to {@link #setBytes}. Returns the offset of each
-     * field, followed by the record's length.
-     */
-    int[] wrapTypes(int[] serialTypes, int fromIndex, int count) {
-        if (types.length < count) {
-            types = new int[count];
-            offsets = new int[count + 1];
-        }
-        int[] fieldTypes = types;
-        int[] fieldOffsets = offsets;
-        int typesLength = 0;
-        for (int field = 0; field < count; field++) {
-            int type = serialTypes[fromIndex + field];
-            fieldTypes[field] = type;
-            typesLength += type < 128 ? 1 : Encoding.getVarintSize(type);
-        }
-        int offset = RecordWriter.getHeaderSize(typesLength);
-        for (int field = 0; field < count; field++) {
-            fieldOffsets[field] = offset;
-            offset += SerialTypes.getSize(fieldTypes[field]);
-        }
-        fieldOffsets[count] = offset;
-        recordOffset = 0;
-        fieldCount = count;
-        return fieldOffsets;
-    }
-
-    void setBytes(byte[] record) {
-        bytes = record;
-    }
-
     /** Returns this reader's array of at least {@code length} bytes for a record that spans several pages. */
     byte[] reserveOverflowBuffer(int length) {
         if (overflowBuffer.length < length) {

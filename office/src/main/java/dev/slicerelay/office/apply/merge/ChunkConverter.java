@@ -8,7 +8,6 @@ import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.RecordBatch;
-import dev.slicerelay.sqlitefile.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,6 @@ final class ChunkConverter {
     private final int rowidColumn;
 
     private final RecordBatch batch;
-    private final RecordReader reader = new RecordReader();
 
     /** {@code batch} is a buffer that instances may share. */
     ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch) {
@@ -77,22 +75,20 @@ final class ChunkConverter {
         for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
             fillBatch(rows, firstRow, layout.fields().size(), rowEncoders);
             merge.getLocalFields().setDefaults(batch);
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                if (rowids != null) {
-                    batch.setNull(row, layout.rowidField());
-                }
-                batch.encodeRow(row, reader);
-                merge.putRow(rowids == null ? 0 : rowids[firstRow + row], reader);
+            if (rowids != null) {
+                batch.setNulls(layout.rowidField());
             }
+            batch.encodeRows(rowids, firstRow);
+            merge.putRows(batch);
         }
     }
 
     private void deleteRows(RowBlock keys) throws IOException {
         for (int firstRow = 0; firstRow < keys.getRowCount(); firstRow += batch.getRowCount()) {
             fillBatch(keys, firstRow, keyEncoders.size(), keyEncoders);
+            batch.encodeRows(null, 0);
             for (int row = 0; row < batch.getRowCount(); row++) {
-                batch.encodeRow(row, reader);
-                merge.getRows().deleteRow(reader);
+                merge.getRows().deleteRow(batch.readRecord(row));
             }
         }
     }

@@ -47,6 +47,7 @@ final class DeliveryMerge {
 
     /** Decodes, converts and sorts the rows. It needs no lock. */
     void prepareChunks(Iterable<Message.Chunk> chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
+        List<long[]> columnBuffers = new ArrayList<>();
         for (Message.Chunk chunk : chunks) {
             if (chunk.rowCount() == 0) {
                 continue;
@@ -54,7 +55,7 @@ final class DeliveryMerge {
             if (RowStub.findImage(chunk) != null) {
                 throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
             }
-            RowBlock rows = ChunkCodec.decodeChunk(schema, chunk);
+            RowBlock rows = ChunkCodec.decodeChunk(schema, chunk, columnBuffers);
             if (exceptions.overlapsChunk(chunk, rows)) {
                 throw new MergeDeclinedException(
                         getTableName(chunk.table()), "has a change that involves a parked, held or retained row");

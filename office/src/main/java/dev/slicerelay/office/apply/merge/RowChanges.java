@@ -5,6 +5,7 @@ import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.Collation;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.KeyOrder;
+import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
@@ -79,6 +80,14 @@ final class RowChanges {
         } else {
             sorter.addEntry(row.getBytes(), row.getOffset(), row.getLength(), false);
         }
+    }
+
+    /** Adds all rows of {@code batch} if the key is the rowid, and otherwise returns false. */
+    boolean tryPutRows(RecordBatch batch) throws IOException {
+        if (isKeyRowid) {
+            sorter.addRows(batch);
+        }
+        return isKeyRowid;
     }
 
     void deleteRow(long rowid) throws IOException {

@@ -8,6 +8,7 @@ import dev.slicerelay.sqlitefile.Collation;
 import dev.slicerelay.sqlitefile.DatabaseEditor;
 import dev.slicerelay.sqlitefile.DuplicateKeyException;
 import dev.slicerelay.sqlitefile.KeyOrder;
+import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
@@ -143,15 +144,47 @@ final class TableMerge implements ChangeListener {
     void putRow(long rowid, RecordReader row) throws IOException {
         for (int field : notNullFields) {
             if (row.isNull(field)) {
-                throw new MergeDeclinedException(
-                        layout.getName(),
-                        "refuses NULL in column " + layout.fields().get(field).name());
+                throw createNullFailure(field);
             }
         }
         rows.putRow(rowid, row);
         for (EntryChanges projection : preparedProjections) {
             projection.addEntry(rowid, row);
         }
+    }
+
+    /** Equivalent to {@link #putRow} for each row. It parses no record if the key and all prepared entries are integers. */
+    void putRows(RecordBatch batch) throws IOException {
+        for (int field : notNullFields) {
+            if (batch.hasNulls(field)) {
+                throw createNullFailure(field);
+            }
+        }
+        boolean hasAddedRows = rows.tryPutRows(batch);
+        EntryChanges[] remainingProjections = {};
+        for (EntryChanges projection : preparedProjections) {
+            if (!projection.tryAddEntries(batch)) {
+                remainingProjections = appendProjection(remainingProjections, projection);
+            }
+        }
+        if (hasAddedRows && remainingProjections.length == 0) {
+            return;
+        }
+        for (int index = 0; index < batch.getRowCount(); index++) {
+            RecordReader row = batch.readRecord(index);
+            if (!hasAddedRows) {
+                rows.putRow(batch.getRowid(index), row);
+            }
+            for (EntryChanges projection : remainingProjections) {
+                projection.addEntry(batch.getRowid(index), row);
+            }
+        }
+    }
+
+    private MergeDeclinedException createNullFailure(int field) {
+        return new MergeDeclinedException(
+                layout.getName(),
+                "refuses NULL in column " + layout.fields().get(field).name());
     }
 
     /** Does the work that needs no page of the database. Must follow the last row. */

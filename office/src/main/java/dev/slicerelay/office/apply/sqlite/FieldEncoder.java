@@ -83,16 +83,20 @@ public final class FieldEncoder {
 
     private boolean hasSurrogate(RowBlock rows, int firstRow, int rowCount) {
         long[] values = rows.getValues(index);
-        boolean isLong = rows.isLong(index);
-        for (int row = firstRow; row < firstRow + rowCount; row++) {
-            long value = values[row];
-            if (isLong
-                    ? Surrogates.matchesForm(value)
-                    : Surrogates.matchesForm(rows.getArray(), (int) (value >>> Integer.SIZE), (int) value)) {
-                return true;
+        int endRow = firstRow + rowCount;
+        int row = firstRow;
+        if (rows.isLong(index)) {
+            while (row < endRow && !Surrogates.matchesForm(values[row])) {
+                row++;
+            }
+        } else {
+            byte[] bytes = rows.getArray();
+            while (row < endRow
+                    && !Surrogates.matchesForm(bytes, (int) (values[row] >>> Integer.SIZE), (int) values[row])) {
+                row++;
             }
         }
-        return false;
+        return row < endRow;
     }
 
     /** Sets the NULLs, and the values that need {@link ValueCodec#encodeValue} itself. */
