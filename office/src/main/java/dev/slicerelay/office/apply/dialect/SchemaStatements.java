@@ -89,6 +89,14 @@ public abstract class SchemaStatements {
         }
     }
 
+    /** Sets {@code column} to {@code expression} in all rows, and fires no trigger. */
+    public void fillColumn(LocalTable table, String column, String expression) throws SQLException {
+        runWithoutTriggers(
+                table.name(),
+                () -> session.executeSql(dialect.getLocalValueSyntax().formatUpdatePrefix(table) + " SET "
+                        + SqlText.quoteName(column) + " = " + expression));
+    }
+
     protected abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
 
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */

@@ -46,6 +46,7 @@ public final class Migration {
     private final TableReloads reloads;
     private final Set<Long> renumberedTableIds;
     private final List<TableMapping> mappings = new ArrayList<>();
+    private final List<ReplacedKey> replacedKeys = new ArrayList<>();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
@@ -113,6 +114,17 @@ public final class Migration {
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
+        }
+        for (TableMapping mapping : mappings) {
+            if (stored != null && stored.catalogId() == schema.catalogId() && ReplacedKey.affectsLocalValues(mapping)) {
+                ReplacedKey key = new ReplacedKey(dialect, mapping);
+                if (renumberedTableIds.contains(mapping.table().id())) {
+                    key.detachLocalValues();
+                } else {
+                    key.sampleRows();
+                    replacedKeys.add(key);
+                }
+            }
         }
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
@@ -201,6 +213,11 @@ public final class Migration {
                         SqlText.quoteName(copy.getValue()))) {
                     refuted |= renumberedTableIds.add(mapping.table().id());
                 }
+            }
+        }
+        for (ReplacedKey key : replacedKeys) {
+            if (key.hasRenumberedRows()) {
+                refuted |= renumberedTableIds.add(key.getTableId());
             }
         }
         if (refuted) {

@@ -226,6 +226,28 @@ class ColumnMigrationTest extends OfficeTestBase {
         checkRenumberedRows("item");
     }
 
+    @Test
+    void localValuesStaySavedWhenRowsAreRenumberedWithoutThePreviousKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: id#3 bigint; size integer");
+
+        office.reconcileRows("item|1|9", "item|2|1", "item|3|2");
+
+        assertThat(office.queryRows("SELECT shelf FROM item")).containsExactly("null", "null", "null");
+        assertThat(office.queryRows("SELECT key_columns, value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("\"id~\"|s1", "\"id~\"|s2");
+    }
+
+    @Test
+    void localValuesFollowAWiderCopyWithoutThePreviousKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: id#3 bigint; size integer");
+
+        office.reconcileRows("item|1|1", "item|2|7", "item|3|2");
+
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "s2", "null");
+    }
+
     private void checkRenumberedRows(String table) throws SQLException {
         assertThat(office.queryRows("SELECT id, shelf, item_id FROM " + table + " LEFT JOIN note ON item_id = old_id"))
                 .containsExactlyInAnyOrder("1|null|null", "2|s1|1", "3|s2|null");
