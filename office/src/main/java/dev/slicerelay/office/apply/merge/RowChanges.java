@@ -134,8 +134,8 @@ final class RowChanges {
                     throw new MergeDeclinedException("index " + keyTree.name() + " has an entry without a rowid");
                 }
                 rowid = entry.getInteger(keyFields.length);
+                requireIdenticalKey(change, entry);
                 if (change.isDelete()) {
-                    requireIdenticalKey(change, entry);
                     resolved.addRowDelete(rowid);
                 }
             } else if (maxRowid == Long.MAX_VALUE) {
@@ -155,9 +155,9 @@ final class RowChanges {
         return resolved.openCursor();
     }
 
-    /** Checks that {@code stored}, which starts with a key equal to that of {@code delete}, is the row to delete. */
-    void requireIdenticalKey(ChangeCursor delete, RecordReader stored) throws IOException {
-        if (!isKeyBytewise && !Fields.hasIdenticalPrefix(Fields.readChange(delete, reader), stored, keyFields.length)) {
+    /** Checks that {@code stored}, which starts with a key equal to that of {@code change}, is the row to change. */
+    void requireIdenticalKey(ChangeCursor change, RecordReader stored) throws IOException {
+        if (!isKeyBytewise && !Fields.hasIdenticalPrefix(Fields.readChange(change, reader), stored, keyFields.length)) {
             throw createEqualKeysFailure();
         }
     }

@@ -257,13 +257,13 @@ final class TableMerge implements ChangeListener {
         }
         long rowid = hasRowid ? change.getRowid() : 0;
         RecordReader oldRow = localFields.completeRecord(oldRecord);
+        if (!hasRowid) {
+            rows.requireIdenticalKey(change, oldRow);
+        }
         if (!change.isDelete()) {
             return updateRow(rowid, oldRow, change);
         }
         deleteCount++;
-        if (!hasRowid) {
-            rows.requireIdenticalKey(change, oldRow);
-        }
         localFields.saveValues(rowid, oldRow);
         for (EntryChanges projection : allProjections) {
             projection.removeEntry(rowid, oldRow);
