@@ -42,6 +42,8 @@ every edit was classified correctly. Saving the position takes 1.8% of an office
 
 - *A commit's frames end where the WAL ends afterwards.* A waiting local writer can commit before the office looks. The office now
   notes the position under its lock, and skips exactly one commit from there.
+- *Skipping one commit is cheap.* After a page merge, a local write that had waited for the lock made the office read every frame header
+  of that commit, none of which is cached. The office now remembers where its last page merge ended.
 - *A crashed office finds its WAL again.* The check for `--adopt` opened and closed a connection first, which checkpointed and
   deleted the WAL. Readers are now read-only when a WAL exists.
 - *Local tables cannot affect a delivery's references.* SQLite only counts deferred violations, so delivering the missing parent of a

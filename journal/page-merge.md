@@ -46,13 +46,43 @@ its profile.
 | Sort in 6 MiB instead of 12 | One full collection of 25 to 60 ms for each merge instead of two; peak resident size 89 MB instead of 93. With 4 MiB: 87 MB. |
 | `-XX:C1InlineStackLimit=40`, with and without `-XX:C1MaxInlineSize=90` | Not adopted. With both, a loss was 25% faster and a gain unchanged, but the first load compiled for 0.6 s longer. |
 
+## Second round
+
+These runs had an 8-core virtual machine to themselves. Variants ran simultaneously, and the figures are the median user time of five or six gains.
+
+| Change | Before | After | Adopted |
+|---|---|---|---|
+| Write a batch's cells backwards, which needs no sizes in advance. Pass cells and integer index entries to the sorters in bulk. | 850 ms | 730 ms | Yes |
+| Separate loops for one-byte varints and for the search for surrogates | 730 | 700, within the noise | Yes |
+| Reuse the column arrays of decoded chunks | 725 | 675 | Yes |
+| `-XX:C1InlineStackLimit=40`; also `-XX:C1MaxInlineSize=70` | 700 | 710; 770 and 3 MiB more | No |
+| `-XX:SurvivorRatio=3` | 675 | 695 | No |
+| Spill only the rowids of ascending rows, and decode their chunks again under the lock | 695, and 295 of system time | 795 and 205; 4 MiB more | No |
+
+The fullest machine of a move was then replayed without live traffic: 31 JVMs start a gain together and take turns. Each line is one run.
+
+| Variant | Last commit, s | CPU, s | Of which system |
+|---|---|---|---|
+| Before, 12 turns | 5.5 | 37.1 | 9.9 |
+| **After, 12 turns** | 4.5 | 31.8 | 8.8 |
+| After, 9 turns | 5.2 | 31.8 | 8.5 |
+| After, 16 turns | 5.0 | 35.4 | 10.8 |
+| After, 12 turns, spilling only rowids | 4.7 | 32.8 | 5.7 |
+
+The second decoding costs what the smaller spill saves, and it lengthens the write lock. Profiles of single gains, by thread and library:
+
+| Stage | CPU, ms | Roofline |
+|---|---|---|
+| Compiled Java and Zstandard: decoding, encoding, sorting, merging and checks | 525 | 190 |
+| Kernel: the spill file, page reads and 72 MB of WAL | 195 | 30 |
+| Compilation and the JVM's runtime | 150 to 230 | 0 |
+| Collections, one of them full | 65 | 0 |
+
 ## What remains
 
-- A gainer writes 56 MB to its sort file, mostly records that arrive in order. On virtual machines, new page cache costs about 4 ms for each MB. Encoding
-  the chunks under the lock would avoid most of that. It would also lengthen the lock, and either encode each row twice or sort
-  index entries under the lock. It was not built.
-- A first load of 3 million rows took 5.6 s of CPU and 84 MB, in one run with every core busy. That is 540,000 rows a second, against a target of a
-  million. A small first load is dominated by DDL and a cold JVM.
+- A gain still costs more than four times its roofline. It writes 56 MB to its sort file, and on `fleet` it reads about 30 MB from the disk.
+- A first load of 3 million rows takes 4.2 to 5.0 s in a new JVM, beside 4.9 to 5.6 s before the second round. That is 660,000 rows a second without
+  the transfer, against a target of a million. A small first load is dominated by DDL and a cold JVM.
 - With uuid keys in every table, a gain took 2.1 to 3.7 s and a loss 3.2 to 4.6 s. The final version peaked at 93 MB.
 - A trigger or `CHECK` on a small, busy table sends every move that carries one of its rows to SQL.
 
