@@ -59,11 +59,11 @@ These runs had an 8-core virtual machine to themselves. Variants ran simultaneou
 | `-XX:SurvivorRatio=3` | 675 | 695 | No |
 | Spill only the rowids of ascending rows, and decode their chunks again under the lock | 695, and 295 of system time | 795 and 205; 4 MiB more | No |
 
-The fullest machine of a move was then replayed without live traffic: 31 JVMs start a gain together and take turns. Each line is one run.
+The fullest machine of a move was then replayed without live traffic: 31 JVMs start a gain together and take turns. Differences under 12% are noise.
 
 | Variant | Last commit, s | CPU, s | Of which system |
 |---|---|---|---|
-| Before, 12 turns | 5.5 | 37.1 | 9.9 |
+| Before, 12 turns, as the first and the last run | 5.5 and 4.9 | 37.1 and 33.3 | 9.9 and 8.5 |
 | **After, 12 turns** | 4.5 | 31.8 | 8.8 |
 | After, 9 turns | 5.2 | 31.8 | 8.5 |
 | After, 16 turns | 5.0 | 35.4 | 10.8 |
