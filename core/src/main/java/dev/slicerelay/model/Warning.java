@@ -23,7 +23,8 @@ public record Warning(Kind kind, String text) {
         FOREIGN_KEY_UNMET,
         OFFICE_NEEDS_UPGRADE,
         CHECKPOINT_FAILED,
-        PAGE_MERGE_DECLINED
+        PAGE_MERGE_DECLINED,
+        VALUE_NOT_CONVERTED
     }
 
     /** {@code columns} have the form {@code table.column}. */
