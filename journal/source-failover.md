@@ -38,6 +38,13 @@ accepted would take offices back from its own promoted standby. The office keeps
 case and no relay of the former primary welcomes it, it keeps its rows until a second `accept-history`. Encoding the time in
 the epoch id would leave about 20 random bits.
 
+## Results
+
+| Build | Fault test | Result |
+|---|---|---|
+| e6b9648 | The five scenarios and the suite's short run: 350 faults, source failovers included | Passed: 10,561 states, none wrong |
+| 0a2237c | `depots --only failover --failovers 2`, seeds 6 to 11 | Failed for all six seeds, with 320 to 481 states in violation |
+
 ## Wrong guesses
 
 - The first regression test waited for the promoted server's rows to arrive with the copy. On the released code they never
