@@ -17,8 +17,11 @@ final class SetDelta {
     private long cachedReclaimCount = -1;
     private int cachedOldSet;
     private int cachedNewSet;
-    private boolean hasGains;
-    private int lostOffices;
+    private long gainedBits;
+    private int lostCount;
+
+    /** Valid only if {@link #lostCount} is 1. */
+    private int lostSlot;
 
     void compareSets(SetStore sets, int oldSet, int newSet) {
         if (oldSet == cachedOldSet && newSet == cachedNewSet && sets.getReclaimCount() == cachedReclaimCount) {
@@ -32,32 +35,44 @@ final class SetDelta {
         Arrays.fill(changedWords, 0, wordCount, 0);
         sets.addWords(oldSet, oldWords);
         sets.addWords(newSet, changedWords);
+        compareWords(wordCount);
+    }
+
+    /**
+     * Has no branch on the data. Only a move makes a set lose several offices, so such a branch would deoptimize this method
+     * during a process's first move (journal/relay-stages.md).
+     */
+    private void compareWords(int wordCount) {
         long gains = 0;
-        lostOffices = OfficeSets.EMPTY;
+        int count = 0;
+        int slotSum = 0;
         for (int index = 0; index < wordCount; index++) {
             gains |= changedWords[index] & ~oldWords[index];
             changedWords[index] ^= oldWords[index];
             long losses = changedWords[index] & oldWords[index];
-            if (losses != 0 && lostOffices != OfficeSets.ALL) {
-                lostOffices = lostOffices == OfficeSets.EMPTY && Long.bitCount(losses) == 1
-                        ? SetStore.getSingleton(index * Long.SIZE + Long.numberOfTrailingZeros(losses))
-                        : OfficeSets.ALL;
-            }
+            count += Long.bitCount(losses);
+            slotSum += Long.bitCount(losses) * (index * Long.SIZE + Long.numberOfTrailingZeros(losses));
         }
-        hasGains = gains != 0;
+        gainedBits = gains;
+        lostCount = count;
+        lostSlot = slotSum;
     }
 
     boolean hasChanges() {
-        return hasGains || lostOffices != OfficeSets.EMPTY;
+        return hasGains() || lostCount > 0;
     }
 
     boolean hasGains() {
-        return hasGains;
+        return gainedBits != 0;
     }
 
     /** Returns the empty set, the set of the only lost office, or {@link OfficeSets#ALL} for several. */
     int getLostOffices() {
-        return lostOffices;
+        return switch (lostCount) {
+            case 0 -> OfficeSets.EMPTY;
+            case 1 -> SetStore.getSingleton(lostSlot);
+            default -> OfficeSets.ALL;
+        };
     }
 
     boolean hasEqualMembers(SetStore sets, int oldSet, int newSet) {
