@@ -38,7 +38,7 @@ One run of two moves for each commit. Other changes lie between the two commits,
 
 The model's gain did not appear. A relay averaged only 180 to 240 MB/s, about the rate of turns that time out. Either the network
 was the limit, and a longer timeout would restore the order, or the turns or the relay's processors were, and it would cost time.
-The constants stay until the share of turns that time out has been measured.
+[relay-stages.md](relay-stages.md) finds that the network was the limit, but that a longer timeout costs time, so the constants stay.
 
 ## Behind a load balancer
 
