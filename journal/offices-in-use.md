@@ -38,6 +38,10 @@ position is saved only when no audit or repair is outstanding, which makes a req
 In two seeded runs of 600 random commits, with page splits, overflow chains, freed pages and WAL restarts, every local write and
 every edit was classified correctly. Saving the position takes 1.8% of an office's CPU under small live deliveries.
 
+Two runs of `fleet` with local writers, on eight office machines, missed the targets. In the first, three machines saturated their disks
+with about 90 concurrent checkpoints each, and one filled its disk with 11.6 GB of WAL. In the second, the moves took 24.4 and 12.7 s,
+4 of 65,796 local writes failed, the worst uninvolved office's p99 was 18 s, and one office peaked at 97 MiB. The causes were not isolated.
+
 ## Wrong guesses
 
 - *A commit's frames end where the WAL ends afterwards.* A waiting local writer can commit before the office looks. The office now
