@@ -131,10 +131,7 @@ public final class ChangeWriter {
             List<Change> part = changes.subList(start, end);
             setStoredImages(table, Change.selectMatching(part, change -> change.storedByteCount > 0));
             consumer.accept(part);
-            for (Change change : part) {
-                change.storedImage = null;
-                change.conflictingImage = null;
-            }
+            part.forEach(change -> change.storedImage = null);
         }
     }
 
@@ -144,11 +141,9 @@ public final class ChangeWriter {
                     Change change = changes.get(index);
                     byte[] stored = table.getRowDecoder().mapRow(result);
                     // A key that is equal but not identical belongs to the row that has replaced the one to delete.
-                    if ((!change.isDelete() && !table.mayEquateDistinctKeys())
+                    if (!change.isDelete()
                             || Arrays.equals(change.key, RowWriter.extractKey(table.getTable(), stored))) {
                         change.storedImage = table.alignAmounts(stored, change.image);
-                    } else if (!change.isDelete()) {
-                        change.conflictingImage = stored;
                     }
                 });
     }

@@ -192,8 +192,7 @@ public final class LocalValues {
                     }
                 });
         if (!outdated.isEmpty()) {
-            RowBatch outdatedRows = new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index)));
-            statements.runUpdate(table, () -> updateRows(table, saved, outdatedRows));
+            updateRows(table, saved, new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index))));
         }
         String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
         String keyColumns = formatKeyColumns(saved.key());

@@ -49,13 +49,13 @@ public final class OrphanEvictor {
         this.uncheckedKeys = uncheckedKeys;
     }
 
-    /** Evicts the orphans and the rows with {@code unconvertedValues}, and queues the pending changes that this may have unblocked. */
-    public void evictOrphans(UnconvertedValues unconvertedValues) throws SQLException {
+    /** Evicts the orphans, and queues the pending changes that this may have unblocked. */
+    public void evictOrphans() throws SQLException {
         try (PendingChanges keptRows = new PendingChanges(schema.getSchema())) {
             boolean evicted = false;
             while (!evicted) {
                 try (PendingChanges candidates = new PendingChanges(schema.getSchema())) {
-                    findCandidates(candidates, keptRows, unconvertedValues);
+                    findCandidates(candidates, keptRows);
                     evicted = candidates.listTables().isEmpty() || tryEviction(candidates, keptRows);
                 }
             }
@@ -63,19 +63,10 @@ public final class OrphanEvictor {
         }
     }
 
-    /** Adds an insert to {@code candidates} for each row to evict and each of its descendants, except {@code keptRows}. */
-    private void findCandidates(PendingChanges candidates, PendingChanges keptRows, UnconvertedValues unconvertedValues)
-            throws SQLException {
+    /** Adds an insert to {@code candidates} for each orphan and each descendant of a candidate, except {@code keptRows}. */
+    private void findCandidates(PendingChanges candidates, PendingChanges keptRows) throws SQLException {
         BitSet unscannedTables = new BitSet();
         uncheckedKeys.forEach(key -> unscannedTables.set(key.childTable()));
-        unconvertedValues.forEachRow(schema, pending, writer, row -> {
-            if (!row.isDelete()
-                    && candidates.findChange(row.table, row.key) == null
-                    && keptRows.findChange(row.table, row.key) == null) {
-                candidates.putChange(copyChange(row, row.storedImage), Phase.BLOCKED);
-                unscannedTables.or(findChildTables(row.table));
-            }
-        });
         ReferenceChecker checker = new ReferenceChecker(dialect.getRowStatements(), schema, candidates);
         while (!unscannedTables.isEmpty()) {
             BoundTable table = schema.getTable(unscannedTables.nextSetBit(0));
@@ -83,7 +74,10 @@ public final class OrphanEvictor {
             List<ParentLink> uncheckedLinks = new ArrayList<>(table.getParentLinks());
             uncheckedLinks.removeIf(link -> link.reference() == null
                     || !uncheckedKeys.contains(link.reference().getForeignKey()));
-            BitSet childTables = findChildTables(table.getIndex());
+            BitSet childTables = new BitSet();
+            schema.getSchema().foreignKeys().stream()
+                    .filter(key -> key.parentTable() == table.getIndex())
+                    .forEach(key -> childTables.set(key.childTable()));
             scanReferences(table, batch -> {
                 checker.checkParentsExist(table, uncheckedLinks, batch);
                 checker.checkPendingParents(table, batch);
@@ -102,14 +96,6 @@ public final class OrphanEvictor {
                 });
             });
         }
-    }
-
-    private BitSet findChildTables(int tableIndex) {
-        BitSet childTables = new BitSet();
-        schema.getSchema().foreignKeys().stream()
-                .filter(key -> key.parentTable() == tableIndex)
-                .forEach(key -> childTables.set(key.childTable()));
-        return childTables;
     }
 
     /** Visits all rows, with their key and referencing columns, and NULL for the others, which may be large. */

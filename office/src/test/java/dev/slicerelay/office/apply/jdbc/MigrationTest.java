@@ -261,16 +261,18 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
-    void droppedColumnKeepsOnlyTheValuesThatLocalRowsReference() throws SQLException {
+    void refusesToDropColumnThatALocalForeignKeyReferences() throws SQLException {
         addLocalReferenceToCode();
-        office.deliverChanges("+item|7|g|Grape");
         selectSchema("item: id integer; name#3 text", PART);
 
-        office.reconcileRows("item|7|Grape");
-
-        assertThat(office.queryRows("SELECT id, code FROM item ORDER BY id")).containsExactly("1|a", "7|null");
+        assertThatThrownBy(() -> office.reconcileRows("item|1|Apple"))
+                .hasMessageContainingAll("column code", "stock", "drop that foreign key");
         assertThat(office.queryRows("SELECT code FROM stock")).containsExactly("a");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+
+        office.executeSql("DROP TABLE stock");
+        office.reconcileRows("item|1|Apple");
+
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|Apple");
     }
 
     @Test
