@@ -155,7 +155,7 @@ final class CellComparator {
     }
 
     /** Returns the index of the first abbreviation that is not greater than its predecessor, or {@code toIndex}. */
-    static int skipAscendingKeys(long[] highKeys, long[] lowKeys, int fromIndex, int toIndex) {
+    private static int skipAscendingKeys(long[] highKeys, long[] lowKeys, int fromIndex, int toIndex) {
         if (fromIndex >= toIndex) {
             return toIndex;
         }

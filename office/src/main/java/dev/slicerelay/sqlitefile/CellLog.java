@@ -18,9 +18,6 @@ final class CellLog extends ChangeLog {
     private final SavedKey lastSpilledKey;
     private ChangeBlock buffer;
 
-    /** The index of the first block of the only run that may have a {@link RowSource}, or -1. */
-    private int deferredRunStart = -1;
-
     CellLog(SortSpace space, KeyOrder order) {
         super(space, order);
         comparator = new CellComparator(order);
@@ -61,34 +58,6 @@ final class CellLog extends ChangeLog {
             block.copyChanges(source, start, end);
             start = end;
         }
-    }
-
-    /** See {@link ChangeSorter#tryDeferRows}. Such a block is always in a run that is too long to be sorted again. */
-    boolean tryDeferRows(long[] rowids, RowSource source) throws IOException {
-        if (!canDeferRows() || CellComparator.skipAscendingKeys(rowids, rowids, 1, rowids.length) < rowids.length) {
-            return false;
-        }
-        spillBuffer();
-        if (!canDeferRows() || lastSpilledKey.highKeys[0] >= rowids[0]) {
-            return false;
-        }
-        deferredRunStart = findLastRunStart();
-        ascendingBlocks.set(unsortedExtents.size());
-        continuingBlocks.set(unsortedExtents.size());
-        lastSpilledKey.saveAbbreviation(rowids[rowids.length - 1], rowids[rowids.length - 1]);
-        SpillFile.Extent keys = space.getFile().writeEntries(rowids, 0, rowids.length);
-        unsortedExtents.add(new SpillFile.Extent(keys.ranges(), rowids.length, 0, source));
-        return true;
-    }
-
-    private boolean canDeferRows() {
-        int runStart = findLastRunStart();
-        return unsortedExtents.size() - runStart >= MIN_RUN_BLOCK_COUNT
-                && (deferredRunStart < 0 || deferredRunStart == runStart);
-    }
-
-    private int findLastRunStart() {
-        return continuingBlocks.previousClearBit(unsortedExtents.size() - 1);
     }
 
     private void writeBuffer() throws IOException {

@@ -33,22 +33,11 @@ public final class ChangeSorter {
         System.arraycopy(record, offset, block.bytes, block.bounds[block.count - 1] - length, length);
     }
 
-    /** Adds the rows of {@code batch} to a rowid table. */
+    /** Adds the encoded rows of {@code batch} to a rowid table. */
     public void addRows(RecordBatch batch) throws IOException {
         requireRowidOrder();
         isEmpty = false;
-        cells.addChanges(batch.encodeCells());
-    }
-
-    /**
-     * Adds the rows of {@code source} by only their {@code rowids} if they continue a long ascending sequence, and otherwise
-     * returns false. A cursor reads the sources in the order in which they were added.
-     */
-    public boolean tryDeferRows(long[] rowids, RowSource source) throws IOException {
-        requireRowidOrder();
-        return rowids.length > 0
-                && rowids.length <= SpillFile.MAX_BLOCK_CHANGE_COUNT
-                && cells.tryDeferRows(rowids, source);
+        cells.addChanges(batch.cells);
     }
 
     private void requireRowidOrder() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows whose values arrive column by column. Unlike {@link RecordWriter}, it needs no call and no unpredictable
- * branch for an ordinary value. The caller must set every field of every row, and may set one again until a row is read.
+ * branch for an ordinary value. The caller must set every field of every row, and may set one again.
  */
 public final class RecordBatch {
     /** The bytes of a cell beside its fields: the varints of its length, its rowid and its header's size. */
@@ -31,10 +31,8 @@ public final class RecordBatch {
     private final BitSet nullFields = new BitSet();
     private final RecordReader reader = new RecordReader();
 
-    private final long[] rowids = new long[TARGET_VALUE_COUNT];
-
-    /** Empty until {@link #encodeCells} is called. */
-    private final ChangeBlock cells = new ChangeBlock(KeyOrder.ROWID);
+    /** The result of {@link #encodeRows}. */
+    final ChangeBlock cells = new ChangeBlock(KeyOrder.ROWID);
 
     /** Starts a batch whose byte strings may be ranges of {@code bytes}. It has from 1 to {@code maxRowCount} rows. */
     public void startBatch(int newFieldCount, int maxRowCount, byte[] bytes) {
@@ -48,12 +46,6 @@ public final class RecordBatch {
         ownByteCount = 0;
         sharedByteCount = 0;
         nullFields.clear();
-        cells.count = 0;
-    }
-
-    /** Sets the rowids to the elements of {@code source} from {@code fromIndex} on. They are otherwise arbitrary. */
-    public void setRowids(long[] source, int fromIndex) {
-        System.arraycopy(source, fromIndex, rowids, 0, rowCount);
     }
 
     public int getRowCount() {
@@ -143,22 +135,16 @@ public final class RecordBatch {
         return ~start;
     }
 
-    /** Returns the rows as the cells of a rowid table. */
-    ChangeBlock encodeCells() {
-        if (cells.count == 0) {
-            encodeRows();
-        }
-        return cells;
-    }
-
-    private void encodeRows() {
+    /** Encodes all rows, whose rowids are the elements of {@code rowids} from {@code fromIndex} on, or 0 if it is null. */
+    public void encodeRows(long @Nullable [] rowids, int fromIndex) {
         long maxOverhead = rowCount * (MAX_CELL_OVERHEAD + (long) fieldCount * MAX_FIELD_OVERHEAD);
+        cells.count = 0;
         cells.reserveCapacity(rowCount, Math.toIntExact(maxOverhead + sharedByteCount + ownByteCount));
         cells.count = rowCount;
         byte[] target = cells.bytes;
         int offset = target.length;
         for (int row = 0; row < rowCount; row++) {
-            long rowid = rowids[row];
+            long rowid = rowids == null ? 0 : rowids[fromIndex + row];
             int firstIndex = row * fieldCount;
             int recordOffset = prependHeader(firstIndex, target, prependValues(firstIndex, target, offset));
             offset = Encoding.prependVarint(
@@ -202,13 +188,14 @@ public final class RecordBatch {
         return Encoding.prependVarint(target, offset, RecordWriter.getHeaderSize(endOffset - offset));
     }
 
+    /** Must follow {@link #encodeRows}. */
     public long getRowid(int row) {
-        return rowids[row];
+        return cells.highKeys[row];
     }
 
-    /** The result is valid until the next call. */
+    /** Must follow {@link #encodeRows}. The result is valid until the next call. */
     public RecordReader readRecord(int row) throws DatabaseFormatException {
-        reader.wrapRecord(encodeCells().bytes, cells.getPayloadOffset(row), cells.getPayloadSize(row));
+        reader.wrapRecord(cells.bytes, cells.getPayloadOffset(row), cells.getPayloadSize(row));
         return reader;
     }
 
@@ -217,7 +204,7 @@ public final class RecordBatch {
      * if one is not packable.
      */
     long @Nullable [] packEntries(int field) {
-
+        long[] rowids = cells.highKeys;
         for (int row = 0, index = field; row < rowCount; row++, index += fieldCount) {
             int type = types[index];
             long value = values[index];

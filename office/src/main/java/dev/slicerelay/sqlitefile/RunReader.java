@@ -1,7 +1,6 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 
 /** Reads a run, which is a strictly ascending sequence of changes, one block at a time. */
@@ -37,9 +36,7 @@ final class RunReader {
         }
         SpillFile.Extent extent = extents.get(extentIndex++);
         index = 0;
-        if (extent.source() != null) {
-            loadDeferredRows(extent, extent.source());
-        } else if (extent.isPacked()) {
+        if (extent.isPacked()) {
             if (packedEntries.length < extent.changeCount()) {
                 packedEntries = new long[extent.changeCount()];
             }
@@ -50,24 +47,5 @@ final class RunReader {
             space.getFile().readBlock(extent, block, readsCells);
         }
         return true;
-    }
-
-    private void loadDeferredRows(SpillFile.Extent extent, RowSource source) throws IOException {
-        block.count = 0;
-        block.reserveCapacity(extent.changeCount(), 0);
-        if (readsCells) {
-            source.readRows(batch -> {
-                ChangeBlock cells = batch.encodeCells();
-                block.reserveCapacity(cells.count, cells.getByteCount());
-                block.copyChanges(cells, 0, cells.count);
-            });
-            if (block.count != extent.changeCount()) {
-                throw new IOException("a row source has " + block.count + " rows, expected " + extent.changeCount());
-            }
-        } else {
-            block.count = extent.changeCount();
-            space.getFile().readEntries(extent, block.highKeys, 0);
-            Arrays.fill(block.deleteFlags, 0, block.count, (byte) 0);
-        }
     }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary file of blocks, which has no name on POSIX systems. Sorted blocks overwrite the unsorted ones, because
@@ -28,21 +27,10 @@ final class SpillFile implements Closeable {
 
     record Range(long position, int length) {}
 
-    /**
-     * The storage of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0. Nor has a block
-     * with a {@code source}, whose entries are rowids.
-     */
-    record Extent(
-            List<Range> ranges,
-            int changeCount,
-            int byteCount,
-            @Nullable RowSource source) {
-        Extent(List<Range> ranges, int changeCount, int byteCount) {
-            this(ranges, changeCount, byteCount, null);
-        }
-
+    /** The storage of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0. */
+    record Extent(List<Range> ranges, int changeCount, int byteCount) {
         boolean isPacked() {
-            return byteCount == 0 && source == null;
+            return byteCount == 0;
         }
     }
 

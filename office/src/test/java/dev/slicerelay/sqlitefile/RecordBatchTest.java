@@ -38,7 +38,7 @@ class RecordBatchTest {
             for (int round = 0; round < 30; round++) {
                 RecordWriter[] writers = fillBatch(batch, fieldCount);
                 long[] rowids = createIntegers(writers.length);
-                batch.setRowids(rowids, 0);
+                batch.encodeRows(rowids, 0);
                 sorter.addRows(batch);
                 for (int row = 0; row < writers.length; row++) {
                     RecordWriter writer = writers[row];

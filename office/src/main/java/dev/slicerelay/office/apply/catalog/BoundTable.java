@@ -149,6 +149,11 @@ public final class BoundTable {
         };
     }
 
+    /** Returns whether a user's type or collation may equate keys that are distinct at the source. */
+    public boolean mayEquateDistinctKeys() {
+        return !local.managed() && !keyColumns.stream().allMatch(this::isComparedBytewise);
+    }
+
     public static List<Integer> listIndexes(List<?> list) {
         return IntStream.range(0, list.size()).boxed().toList();
     }

@@ -54,6 +54,11 @@ public interface RowStatements {
         action.run();
     }
 
+    /** Runs {@code update} of {@code table}, and keeps its rules from changing replicated values. */
+    default void runUpdate(BoundTable table, SqlAction update) throws SQLException {
+        update.run();
+    }
+
     int insertRows(BoundTable table, RowBatch rows) throws SQLException;
 
     /** Inserts {@code rows} with an expression for each of some local columns, in which the input row has the alias {@code p}. */

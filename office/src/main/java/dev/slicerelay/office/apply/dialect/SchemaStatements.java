@@ -89,6 +89,14 @@ public abstract class SchemaStatements {
         }
     }
 
+    /** Sets {@code column} to {@code expression} in all rows, and fires no trigger. */
+    public void fillColumn(LocalTable table, String column, String expression) throws SQLException {
+        runWithoutTriggers(
+                table.name(),
+                () -> session.executeSql(dialect.getLocalValueSyntax().formatUpdatePrefix(table) + " SET "
+                        + SqlText.quoteName(column) + " = " + expression));
+    }
+
     protected abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
 
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
@@ -118,10 +126,11 @@ public abstract class SchemaStatements {
     }
 
     /** Sets a column to NULL. Like DROP COLUMN, it fires no trigger, and no CHECK constraint can refuse it. */
-    public abstract void clearColumn(TableName table, String columnName) throws SQLException;
+    public abstract void clearColumn(TableName table, String columnName, String condition) throws SQLException;
 
-    protected final void updateToNull(TableName table, String columnName) throws SQLException {
-        session.executeSql("UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL");
+    protected final void updateToNull(TableName table, String columnName, String condition) throws SQLException {
+        session.executeSql(
+                "UPDATE " + table.toSql() + " SET " + SqlText.quoteName(columnName) + " = NULL WHERE " + condition);
     }
 
     /** Adds a column in which the existing rows have its initial value. Neither database rewrites them for that. */

@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
+import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
@@ -44,6 +45,7 @@ final class WorkExecutor {
     private @Nullable BoundSchema boundSchema;
 
     private long catalogVersion;
+    private boolean mayHaveUnconvertedValues;
     private List<String> schemaProblems = List.of();
 
     /**
@@ -82,6 +84,9 @@ final class WorkExecutor {
         work.action().accept(applier);
         finishChanges(applier);
         boolean changedExceptions = saveExceptions(previous.pending(), bound, applier.getWriter());
+        if (changedExceptions) {
+            pruneUnconvertedValues(bound);
+        }
         LocalState next = pruneOrphans(previous, previous.orphanTables(), bound, applier.getWriter());
         if (!changedExceptions && next.equals(previous) && !work.isDelivery()) {
             return Optional.empty();
@@ -180,11 +185,15 @@ final class WorkExecutor {
             applier.finishChanges();
             List<ForeignKey> uncheckedKeys =
                     migration.listUncheckedKeys(work.previous().orphanTables());
-            new OrphanEvictor(dialect, bound, state.pending(), writer, uncheckedKeys).evictOrphans();
+            new OrphanEvictor(dialect, bound, state.pending(), writer, uncheckedKeys)
+                    .evictOrphans(migration.getUnconvertedValues());
         }
         finishChanges(applier);
         migration.finishTables();
+        migration.getUnconvertedValues().saveEntries(dialect, bound, state.pending(), writer);
+        mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);
         saveExceptions(state.pending(), bound, writer);
+        pruneUnconvertedValues(bound);
         LocalState next = pruneOrphans(state, new OrphanTable(dialect).readTables(), bound, writer);
         boolean hasRetiredTables = !work.previous().schema().equals(storedSchema)
                 || !state.schema().equals(work.schema());
@@ -217,6 +226,12 @@ final class WorkExecutor {
             }
         }
         return new LocalState(state.schema(), state.pending(), remaining);
+    }
+
+    private void pruneUnconvertedValues(BoundSchema bound) throws SQLException {
+        if (mayHaveUnconvertedValues) {
+            UnconvertedValues.pruneEntries(dialect, bound.getSchema());
+        }
     }
 
     private long countRows(Schema schema) throws SQLException {

@@ -11,8 +11,6 @@ import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Converts the rows of one table's chunks to the records that SQL statements would have stored. Not thread-safe. */
 final class ChunkConverter {
@@ -58,33 +56,8 @@ final class ChunkConverter {
         return merge;
     }
 
-    /**
-     * Adds inserted or updated {@code rows} without their records, which the merge encodes from the result of {@code reader}.
-     * Returns false if they must be {@link #convertRows converted} now.
-     */
-    boolean tryDeferRows(RowBlock rows, Supplier<RowBlock> reader) throws IOException {
-        if (rowidColumn < 0
-                || !merge.getRows()
-                        .tryDeferRows(
-                                getRowids(rows, rowidColumn), target -> encodeDeferredRows(reader.get(), target))) {
-            return false;
-        }
-        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-            fillRows(rows, firstRow, false);
-            merge.prepareEntries(batch);
-        }
-        return true;
-    }
-
-    private void encodeDeferredRows(RowBlock rows, Consumer<RecordBatch> target) throws IOException {
-        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-            fillRows(rows, firstRow, true);
-            merge.requireNotNull(batch);
-            target.accept(batch);
-        }
-    }
-
     void convertRows(Operation operation, RowBlock rows) throws IOException {
+        merge.announceRows(operation, rows.getRowCount());
         if (operation != Operation.DELETE) {
             putRows(rows);
         } else if (rowidColumn < 0) {
@@ -97,39 +70,34 @@ final class ChunkConverter {
     }
 
     private void putRows(RowBlock rows) throws IOException {
-        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-            fillRows(rows, firstRow, true);
-            merge.putRows(batch);
-        }
-    }
-
-    /** Unless {@code needsAllFields}, a replicated field that is in no prepared entry becomes NULL. */
-    private void fillRows(RowBlock rows, int firstRow, boolean needsAllFields) throws IOException {
         TableLayout layout = merge.getLayout();
-        batch.startBatch(layout.fields().size(), rows.getRowCount() - firstRow, rows.getArray());
-        for (FieldEncoder encoder : rowEncoders) {
-            if (needsAllFields || merge.isInPreparedEntry(encoder.getField())) {
-                encoder.encodeValues(rows, firstRow, batch);
-            } else {
-                batch.setNulls(encoder.getField());
+        long[] rowids = rowidColumn < 0 ? null : getRowids(rows, rowidColumn);
+        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+            fillBatch(rows, firstRow, layout.fields().size(), rowEncoders);
+            merge.getLocalFields().setDefaults(batch);
+            if (rowids != null) {
+                batch.setNulls(layout.rowidField());
             }
-        }
-        merge.getLocalFields().setDefaults(batch);
-        if (rowidColumn >= 0) {
-            batch.setNulls(layout.rowidField());
-            batch.setRowids(getRowids(rows, rowidColumn), firstRow);
+            batch.encodeRows(rowids, firstRow);
+            merge.putRows(batch);
         }
     }
 
     private void deleteRows(RowBlock keys) throws IOException {
         for (int firstRow = 0; firstRow < keys.getRowCount(); firstRow += batch.getRowCount()) {
-            batch.startBatch(keyEncoders.size(), keys.getRowCount() - firstRow, keys.getArray());
-            for (FieldEncoder encoder : keyEncoders) {
-                encoder.encodeValues(keys, firstRow, batch);
-            }
+            fillBatch(keys, firstRow, keyEncoders.size(), keyEncoders);
+            batch.encodeRows(null, 0);
             for (int row = 0; row < batch.getRowCount(); row++) {
                 merge.getRows().deleteRow(batch.readRecord(row));
             }
+        }
+    }
+
+    private void fillBatch(RowBlock rows, int firstRow, int fieldCount, List<FieldEncoder> encoders)
+            throws IOException {
+        batch.startBatch(fieldCount, rows.getRowCount() - firstRow, rows.getArray());
+        for (FieldEncoder encoder : encoders) {
+            encoder.encodeValues(rows, firstRow, batch);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The merges of all tables that one delivery changes, the office's own included. Not thread-safe. */
 final class DeliveryMerge {
-    /** A deferred row bypasses the spill file, but is encoded under the write lock. This many hold it about 0.2 s longer. */
-    private static final int MAX_DEFERRED_ROW_COUNT = 600_000;
-
     private final Dialect dialect;
     private final Schema schema;
     private final LayoutCatalog catalog;
@@ -49,18 +47,15 @@ final class DeliveryMerge {
 
     /** Decodes, converts and sorts the rows. It needs no lock. */
     void prepareChunks(Iterable<Message.Chunk> chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
-        ChunkReader reader = new ChunkReader(schema, chunks);
-        int chunkCount = 0;
-        int deferredRowCount = 0;
+        List<long[]> columnBuffers = new ArrayList<>();
         for (Message.Chunk chunk : chunks) {
-            int chunkIndex = chunkCount++;
             if (chunk.rowCount() == 0) {
                 continue;
             }
             if (RowStub.findImage(chunk) != null) {
                 throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
             }
-            RowBlock rows = reader.decodeChunk(chunk);
+            RowBlock rows = ChunkCodec.decodeChunk(schema, chunk, columnBuffers);
             if (exceptions.overlapsChunk(chunk, rows)) {
                 throw new MergeDeclinedException(
                         getTableName(chunk.table()), "has a change that involves a parked, held or retained row");
@@ -68,15 +63,7 @@ final class DeliveryMerge {
             if (chunk.operation() != Operation.DELETE) {
                 dialect.getRowStatements().inspectMergedRows(schema.getTable(chunk.table()), RowBatch.fromBlock(rows));
             }
-            ChunkConverter converter = getConverter(chunk.table());
-            converter.getMerge().announceRows(chunk.operation(), chunk.rowCount());
-            if (chunk.operation() != Operation.DELETE
-                    && deferredRowCount < MAX_DEFERRED_ROW_COUNT
-                    && converter.tryDeferRows(rows, () -> reader.readChunk(chunkIndex))) {
-                deferredRowCount += chunk.rowCount();
-            } else {
-                converter.convertRows(chunk.operation(), rows);
-            }
+            getConverter(chunk.table()).convertRows(chunk.operation(), rows);
         }
         for (ChunkConverter converter : converters.values()) {
             converter.getMerge().sortChanges();

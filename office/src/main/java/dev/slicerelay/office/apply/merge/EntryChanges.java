@@ -46,15 +46,6 @@ final class EntryChanges {
                 && Arrays.equals(fields, 0, prefix.size(), Fields.toArray(prefix), 0, prefix.size());
     }
 
-    boolean containsField(int field) {
-        for (int candidate : fields) {
-            if (candidate == field) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     void addEntry(long rowid, RecordReader row) throws IOException {
         if (filter != Filter.REMOVED) {
             recordChange(rowid, row, false);

@@ -8,7 +8,6 @@ import dev.slicerelay.sqlitefile.KeyOrder;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
-import dev.slicerelay.sqlitefile.RowSource;
 import dev.slicerelay.sqlitefile.SortSpace;
 import dev.slicerelay.sqlitefile.TreeCursor;
 import java.io.IOException;
@@ -91,11 +90,6 @@ final class RowChanges {
         return isKeyRowid;
     }
 
-    /** Requires that the key is the rowid; see {@link ChangeSorter#tryDeferRows}. */
-    boolean tryDeferRows(long[] rowids, RowSource source) throws IOException {
-        return sorter.tryDeferRows(rowids, source);
-    }
-
     void deleteRow(long rowid) throws IOException {
         sorter.addRowDelete(rowid);
     }
@@ -140,8 +134,8 @@ final class RowChanges {
                     throw new MergeDeclinedException("index " + keyTree.name() + " has an entry without a rowid");
                 }
                 rowid = entry.getInteger(keyFields.length);
+                requireIdenticalKey(change, entry);
                 if (change.isDelete()) {
-                    requireIdenticalKey(change, entry);
                     resolved.addRowDelete(rowid);
                 }
             } else if (maxRowid == Long.MAX_VALUE) {
@@ -161,9 +155,9 @@ final class RowChanges {
         return resolved.openCursor();
     }
 
-    /** Checks that {@code stored}, which starts with a key equal to that of {@code delete}, is the row to delete. */
-    void requireIdenticalKey(ChangeCursor delete, RecordReader stored) throws IOException {
-        if (!isKeyBytewise && !Fields.hasIdenticalPrefix(Fields.readChange(delete, reader), stored, keyFields.length)) {
+    /** Checks that {@code stored}, which starts with a key equal to that of {@code change}, is the row to change. */
+    void requireIdenticalKey(ChangeCursor change, RecordReader stored) throws IOException {
+        if (!isKeyBytewise && !Fields.hasIdenticalPrefix(Fields.readChange(change, reader), stored, keyFields.length)) {
             throw createEqualKeysFailure();
         }
     }

@@ -155,33 +155,12 @@ final class TableMerge implements ChangeListener {
 
     /** Equivalent to {@link #putRow} for each row. It parses no record if the key and all prepared entries are integers. */
     void putRows(RecordBatch batch) throws IOException {
-        requireNotNull(batch);
-        prepareRows(batch, rows.tryPutRows(batch));
-    }
-
-    void requireNotNull(RecordBatch batch) {
         for (int field : notNullFields) {
             if (batch.hasNulls(field)) {
                 throw createNullFailure(field);
             }
         }
-    }
-
-    boolean isInPreparedEntry(int field) {
-        for (EntryChanges projection : preparedProjections) {
-            if (projection.containsField(field)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Adds only the prepared entries of {@code batch}, whose other fields may have any value. */
-    void prepareEntries(RecordBatch batch) throws IOException {
-        prepareRows(batch, true);
-    }
-
-    private void prepareRows(RecordBatch batch, boolean hasAddedRows) throws IOException {
+        boolean hasAddedRows = rows.tryPutRows(batch);
         EntryChanges[] remainingProjections = {};
         for (EntryChanges projection : preparedProjections) {
             if (!projection.tryAddEntries(batch)) {
@@ -278,13 +257,13 @@ final class TableMerge implements ChangeListener {
         }
         long rowid = hasRowid ? change.getRowid() : 0;
         RecordReader oldRow = localFields.completeRecord(oldRecord);
+        if (!hasRowid) {
+            rows.requireIdenticalKey(change, oldRow);
+        }
         if (!change.isDelete()) {
             return updateRow(rowid, oldRow, change);
         }
         deleteCount++;
-        if (!hasRowid) {
-            rows.requireIdenticalKey(change, oldRow);
-        }
         localFields.saveValues(rowid, oldRow);
         for (EntryChanges projection : allProjections) {
             projection.removeEntry(rowid, oldRow);

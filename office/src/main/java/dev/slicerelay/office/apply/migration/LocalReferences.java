@@ -28,6 +28,7 @@ final class LocalReferences {
     private final TableMapping mapping;
     private final LocalTable local;
     private final TableName name;
+    private final List<LocalForeignKey> unmovedKeys = new ArrayList<>();
     private final List<SqlAction> attachActions = new ArrayList<>();
 
     LocalReferences(Dialect dialect, TableMapping mapping) {
@@ -37,33 +38,43 @@ final class LocalReferences {
         name = dialect.getTableName(mapping.table());
     }
 
-    /** Precedes all changes of columns. Fails if a foreign key needs one of {@code removedColumns}. */
+    /** Precedes all changes of columns. Fails if a foreign key needs one of {@code removedColumns} whose name is reused. */
     void detachKeys(List<String> removedColumns, boolean replacesKey) throws SQLException {
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
         }
         for (LocalForeignKey key : dialect.readCatalog().getForeignKeysTo(name)) {
-            Optional<String> removedColumn = removedColumns.stream()
+            List<String> referencedColumns = removedColumns.stream()
                     .filter(column -> local.findIndex(key.parentColumns(), column) >= 0)
-                    .findFirst();
-            if (removedColumn.isEmpty()
+                    .toList();
+            Optional<String> replacedColumn =
+                    referencedColumns.stream().filter(mapping::hasColumnName).findFirst();
+            if (referencedColumns.isEmpty()
                     && !(replacesKey && local.isSameSet(key.parentColumns(), local.getPrimaryKey()))) {
                 continue;
             }
             List<String> target;
             if (isCopiedByKey(key.parentColumns())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
-            } else if (removedColumn.isPresent()) {
+            } else if (replacedColumn.isPresent()) {
                 throw new OfficeDatabaseException(
-                        "column " + removedColumn.get() + " of table " + name + " is no longer replicated, but table "
+                        "column " + replacedColumn.get() + " of table " + name + " is no longer replicated, but table "
                                 + key.child() + " references it; drop that foreign key");
             } else {
+                unmovedKeys.add(key);
                 target = key.parentColumns().stream().map(this::findNewName).toList();
                 attachActions.add(() -> SchemaObjects.createReferencedIndex(dialect, name, target));
             }
             SqlConsumer<List<String>> attachKey = dialect.getSchemaStatements().detachForeignKey(key);
             attachActions.add(() -> attachKey.accept(target));
         }
+    }
+
+    /** Returns the detached keys that will reference {@code removedColumn} again. */
+    List<LocalForeignKey> listKeysTo(String removedColumn) {
+        return unmovedKeys.stream()
+                .filter(key -> local.findIndex(key.parentColumns(), removedColumn) >= 0)
+                .toList();
     }
 
     /** Follows all changes of columns and of the key. */

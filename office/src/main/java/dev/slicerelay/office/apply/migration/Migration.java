@@ -1,15 +1,19 @@
 package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -26,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +51,8 @@ public final class Migration {
     private final TableReloads reloads;
     private final Set<Long> renumberedTableIds;
     private final List<TableMapping> mappings = new ArrayList<>();
+    private final List<ReplacedKey> replacedKeys = new ArrayList<>();
+    private final UnconvertedValues unconvertedValues = new UnconvertedValues();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
@@ -91,6 +98,10 @@ public final class Migration {
         return problems;
     }
 
+    public UnconvertedValues getUnconvertedValues() {
+        return unconvertedValues;
+    }
+
     public BoundSchema prepareTables() throws SQLException {
         LocalCatalog catalog = removals.getCatalog();
         requireDistinctNames(catalog);
@@ -104,6 +115,7 @@ public final class Migration {
                 mapping.local().requireNoInheritanceChild();
                 requireColumns(mapping);
                 mappings.add(mapping);
+                registerLossyConversions(table, mapping);
             }
             restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
         }
@@ -114,6 +126,17 @@ public final class Migration {
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
         }
+        for (TableMapping mapping : mappings) {
+            if (stored != null && stored.catalogId() == schema.catalogId() && ReplacedKey.affectsLocalValues(mapping)) {
+                ReplacedKey key = new ReplacedKey(dialect, mapping);
+                if (renumberedTableIds.contains(mapping.table().id())) {
+                    key.detachLocalValues();
+                } else {
+                    key.sampleRows();
+                    replacedKeys.add(key);
+                }
+            }
+        }
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
             new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
@@ -122,7 +145,7 @@ public final class Migration {
             if (mapping.previous() != null) {
                 unwrittenValuesByTable.put(
                         schema.tables().indexOf(mapping.table()),
-                        new TableMigration(dialect, mapping, mapping.previous()).migrateTable());
+                        new TableMigration(dialect, mapping, mapping.previous()).migrateTable(reloads));
             }
         }
         for (int table : createdTables.stream().toArray()) {
@@ -136,6 +159,26 @@ public final class Migration {
                 dialect::getTableName,
                 hasChangedCatalog() ? dialect.readCatalog() : catalog,
                 key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
+    }
+
+    private void registerLossyConversions(int tableIndex, TableMapping mapping) throws SQLException {
+        ValueCodec codec = dialect.getRowStatements().getCodec();
+        List<Integer> key = mapping.table().keyColumns();
+        for (SchemaMapping.ColumnMapping column : mapping.columns()) {
+            if (!mapping.reloaded()
+                    && column.previous() != null
+                    && column.expression().equals(SchemaMapping.UNKNOWN_VALUE)) {
+                RowDecoder decoder = codec.createDecoder(schema, tableIndex, key);
+                LongStream.Builder keyHashes = LongStream.builder();
+                String outputs = SqlText.joinEach(
+                        key, ", ", index -> mapping.columns().get(index).formatOutput(codec));
+                session.scanRows(
+                        "SELECT " + outputs + " FROM " + mapping.local().name().toSql() + " WHERE "
+                                + SqlText.quoteName(column.previous().name()) + " IS NOT NULL",
+                        result -> keyHashes.add(Hashing.hashBytes(decoder.mapRow(result))));
+                unconvertedValues.addColumn(tableIndex, mapping.columns().indexOf(column), keyHashes.build());
+            }
+        }
     }
 
     /** Returns whether the database lacks a column of {@code table} that the stored schema has too. */
@@ -201,6 +244,11 @@ public final class Migration {
                         SqlText.quoteName(copy.getValue()))) {
                     refuted |= renumberedTableIds.add(mapping.table().id());
                 }
+            }
+        }
+        for (ReplacedKey key : replacedKeys) {
+            if (key.hasRenumberedRows()) {
+                refuted |= renumberedTableIds.add(key.getTableId());
             }
         }
         if (refuted) {

@@ -4,6 +4,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Warns of local rows whose parents did not return after {@link TableReloads}, for as long as there are any. Their tables are
- * listed in {@code _slicerelay_orphaned_table}. Not thread-safe.
+ * listed in {@code _slicerelay_orphaned_table}. It polls the warnings of {@link UnconvertedValues} too. Not thread-safe.
  */
 public final class OrphanedTables {
     /** The interval between two scans, in multiples of the duration of one. */
@@ -55,7 +56,9 @@ public final class OrphanedTables {
         long startNanos = System.nanoTime();
         if (!schema.equals(scannedSchema) || (!warnings.isEmpty() && startNanos - nextScanNanos >= 0)) {
             try {
-                warnings = scanTables();
+                List<Warning> found = scanTables();
+                found.addAll(UnconvertedValues.listWarnings(dialect, schema));
+                warnings = found;
             } finally {
                 dialect.getTransactions().rollbackTransaction();
             }

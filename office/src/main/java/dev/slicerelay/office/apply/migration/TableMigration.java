@@ -6,6 +6,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
@@ -49,7 +50,7 @@ final class TableMigration {
     }
 
     /** Returns, by column index, the expressions of the initial values that {@link TableChanges} must write. */
-    Map<Integer, String> migrateTable() throws SQLException {
+    Map<Integer, String> migrateTable(TableReloads reloads) throws SQLException {
         boolean replacesKey = mapping.keyChanged()
                 && local.isSameSet(local.getPrimaryKey(), SqlText.getColumnNames(previous, previous.keyColumns()));
         List<String> removedColumns =
@@ -64,7 +65,10 @@ final class TableMigration {
         }
         List<String> replacedColumns = views.listReplacedColumns();
         for (String column : removedColumns) {
-            if (!replacedColumns.contains(column)) {
+            List<LocalForeignKey> keys = references.listKeysTo(column);
+            if (!keys.isEmpty() || (!mapping.hasColumnName(column) && reloads.isReferenced(name, local, column))) {
+                keepReferencedValues(column, keys);
+            } else if (!replacedColumns.contains(column)) {
                 removeColumn(column);
             }
         }
@@ -91,11 +95,34 @@ final class TableMigration {
                     column,
                     name,
                     dialect.describeError(error));
-            allowNulls(column, column);
-            if (dialect.getTransactions().runInSavepoint(() -> statements.clearColumn(name, column)) != null) {
-                allowGeneratedNulls();
-                statements.clearColumn(name, column);
-            }
+            clearColumn(column, "1 = 1");
+        }
+    }
+
+    /** Makes a removed column a local one, with only the values that rows reference through {@code keys}. */
+    private void keepReferencedValues(String column, List<LocalForeignKey> keys) throws SQLException {
+        LOG.warn(
+                "Column {} of table {} is no longer replicated, and keeps only the values that local foreign keys reference",
+                column,
+                name);
+        String sqlColumn = SqlText.quoteName(column);
+        clearColumn(
+                column,
+                sqlColumn + " IS NOT NULL"
+                        + SqlText.joinEach(
+                                keys,
+                                "",
+                                key -> " AND NOT EXISTS (SELECT 1 FROM (SELECT DISTINCT p." + sqlColumn
+                                        + " AS _slicerelay_value FROM " + name.toSql() + " p JOIN "
+                                        + key.child().toSql() + " c ON " + key.formatJoin("c")
+                                        + ") r WHERE _slicerelay_value = " + sqlColumn + ")"));
+    }
+
+    private void clearColumn(String column, String condition) throws SQLException {
+        allowNulls(column, column);
+        if (dialect.getTransactions().runInSavepoint(() -> statements.clearColumn(name, column, condition)) != null) {
+            allowGeneratedNulls();
+            statements.clearColumn(name, column, condition);
         }
     }
 

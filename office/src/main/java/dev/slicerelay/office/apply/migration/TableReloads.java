@@ -55,6 +55,13 @@ final class TableReloads {
         }
     }
 
+    /** Returns whether a suspended key references {@code column} of {@code table}, whose new name is {@code name}. */
+    boolean isReferenced(TableName name, LocalTable table, String column) {
+        return suspendedKeys.stream()
+                .map(SuspendedKey::key)
+                .anyMatch(key -> key.parent().equals(name) && table.findIndex(key.parentColumns(), column) >= 0);
+    }
+
     /** Follows the delivery's writes. */
     void restoreForeignKeys() throws SQLException {
         for (SuspendedKey suspended : suspendedKeys) {
@@ -86,7 +93,7 @@ final class TableReloads {
                 dialect.getSchemaStatements().suspendForeignKey(key)));
     }
 
-    /** Returns the names of {@code end} after the migration. Fails if that drops one of its columns, or changes its kind. */
+    /** Returns the names of {@code end} after the migration. Fails if that drops a referencing column, or replaces a column by one of another kind. */
     private KeyEnd mapKeyEnd(LocalForeignKey key, KeyEnd end) throws SQLException {
         TableName name = dialect.readCatalog().getTable(end.table()).name();
         for (TableMapping mapping : mappings) {
@@ -97,14 +104,20 @@ final class TableReloads {
             List<String> columns = new ArrayList<>(end.columns());
             for (Column column : previous.columns()) {
                 int index = mapping.local().findIndex(end.columns(), column.name());
-                if (index >= 0) {
+                boolean becomesLocal = end.equals(new KeyEnd(key.parent(), key.parentColumns()))
+                        && mapping.findSuccessor(column).isEmpty()
+                        && !mapping.hasColumnName(column.name());
+                if (index >= 0 && !becomesLocal) {
                     columns.set(
                             index,
                             mapping.findSuccessor(column)
                                     .map(ColumnMapping::column)
-                                    .filter(successor -> successor.kind() == column.kind()
-                                            && (column.kind().isLong()
-                                                    || successor.sqlType().equals(column.sqlType())))
+                                    .filter(successor -> successor.id() == column.id()
+                                            || (successor.kind() == column.kind()
+                                                    && (column.kind().isLong()
+                                                            || successor
+                                                                    .sqlType()
+                                                                    .equals(column.sqlType()))))
                                     .orElseThrow(() -> new OfficeDatabaseException("the key of table " + key.parent()
                                             + " has changed at the source, and rows of table " + key.child()
                                             + " reference values of column " + column.name()

@@ -115,7 +115,7 @@ final class TableSetMigration {
     }
 
     /** Values that were saved under a dropped column must not match the different column that takes its name. */
-    private static String getSavedName(TableMapping mapping, Column removed) {
+    static String getSavedName(TableMapping mapping, Column removed) {
         return mapping.hasColumnName(removed.name()) ? removed.name() + "~" : removed.name();
     }
 

@@ -74,6 +74,11 @@ final class PostgresRowStatements implements RowStatements {
     }
 
     @Override
+    public void runUpdate(BoundTable table, SqlSession.SqlAction update) throws SQLException {
+        PostgresTriggerGuard.runWrite(dialect.getSession(), table, Operation.UPDATE, update);
+    }
+
+    @Override
     public int insertRows(BoundTable table, RowBatch rows) throws SQLException {
         insertedRowCount += rows.size();
         return executeWrite(table, Operation.INSERT, getWrite(table, Operation.INSERT, List.of()), rows);

@@ -89,7 +89,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public void clearColumn(TableName table, String columnName) throws SQLException {
+    public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
         // Later inserts omit the column. NULL also overrides the default of a domain.
         String alterColumn = "ALTER COLUMN " + SqlText.quoteName(columnName);
         for (String action : List.of(" DROP IDENTITY IF EXISTS", " DROP EXPRESSION IF EXISTS", " SET DEFAULT NULL")) {
@@ -98,7 +98,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
         runWithoutTriggers(
                 table,
                 () -> new TableRewrite(dialect).runDespiteChecks(table, columnName, () -> {
-                    updateToNull(table, columnName);
+                    updateToNull(table, columnName, condition);
                     runDeferredChecks();
                 }));
     }

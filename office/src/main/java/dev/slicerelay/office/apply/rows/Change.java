@@ -22,6 +22,9 @@ public final class Change {
     /** The row that the office has, or null if it has none or it has not been read. */
     byte @Nullable [] storedImage;
 
+    /** The stored row whose key differs from {@link #key} but equals it in the office database, or null. */
+    byte @Nullable [] conflictingImage;
+
     /** The approximate size of the row that the office has, or 0 if it has none or it has not been read. */
     long storedByteCount;
 

@@ -186,11 +186,49 @@ public final class ChangeApplier {
         enterCycle(-1);
         if (pending.isInTransaction()) {
             createPostponedIndexes();
+            retryKeyConflicts();
             pending.queueAllDependents();
             new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
         }
         if (bulkLoad != null) {
             bulkLoad.finishLoad();
+        }
+    }
+
+    /** Repeats the inserts that may have conflicted with a key whose delete arrived after them. */
+    private void retryKeyConflicts() throws SQLException {
+        for (int tableIndex : pending.listTables()) {
+            BoundTable table = schema.getTable(tableIndex);
+            if (table.mayEquateDistinctKeys()) {
+                pending.forEachInPhase(tableIndex, Phase.QUEUED, batch -> {
+                    List<Change> parked = Change.selectMatching(
+                            batch,
+                            change -> !change.isDelete()
+                                    && change.getPendingCause().state() == ExceptionEntry.State.PARKED);
+                    parked.forEach(change -> change.pendingCause = null);
+                    writer.readStoredImages(
+                            table,
+                            parked,
+                            rows -> applyBatch(
+                                    table, Change.selectMatching(rows, row -> row.conflictingImage != null)));
+                });
+            }
+        }
+    }
+
+    /** Lets one change overwrite each row with an equal key and a pending delete, so that its children keep a parent. */
+    private void claimDeletedRows(BoundTable table, List<Change> changes) throws SQLException {
+        BitSet claimedIds = new BitSet();
+        for (Change change : changes) {
+            byte[] image = change.conflictingImage;
+            Change delete = image == null
+                    ? null
+                    : pending.findChange(change.table, RowWriter.extractKey(table.getTable(), image));
+            if (delete != null && delete.isDelete() && !claimedIds.get(delete.id)) {
+                claimedIds.set(delete.id);
+                change.storedImage = image;
+                pending.putChange(delete, Phase.QUEUED);
+            }
         }
     }
 
@@ -268,6 +306,7 @@ public final class ChangeApplier {
     }
 
     private void applyBatch(BoundTable table, List<Change> changes) throws SQLException {
+        claimDeletedRows(table, changes);
         if (changes.stream().anyMatch(change -> change.storedImage != null && change.needsWrite())) {
             createPostponedIndexes();
         }

@@ -131,7 +131,10 @@ public final class ChangeWriter {
             List<Change> part = changes.subList(start, end);
             setStoredImages(table, Change.selectMatching(part, change -> change.storedByteCount > 0));
             consumer.accept(part);
-            part.forEach(change -> change.storedImage = null);
+            for (Change change : part) {
+                change.storedImage = null;
+                change.conflictingImage = null;
+            }
         }
     }
 
@@ -141,9 +144,11 @@ public final class ChangeWriter {
                     Change change = changes.get(index);
                     byte[] stored = table.getRowDecoder().mapRow(result);
                     // A key that is equal but not identical belongs to the row that has replaced the one to delete.
-                    if (!change.isDelete()
+                    if ((!change.isDelete() && !table.mayEquateDistinctKeys())
                             || Arrays.equals(change.key, RowWriter.extractKey(table.getTable(), stored))) {
                         change.storedImage = table.alignAmounts(stored, change.image);
+                    } else if (!change.isDelete()) {
+                        change.conflictingImage = stored;
                     }
                 });
     }

@@ -192,7 +192,8 @@ public final class LocalValues {
                     }
                 });
         if (!outdated.isEmpty()) {
-            updateRows(table, saved, new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index))));
+            RowBatch outdatedRows = new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index)));
+            statements.runUpdate(table, () -> updateRows(table, saved, outdatedRows));
         }
         String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
         String keyColumns = formatKeyColumns(saved.key());

@@ -49,13 +49,13 @@ public final class OrphanEvictor {
         this.uncheckedKeys = uncheckedKeys;
     }
 
-    /** Evicts the orphans, and queues the pending changes that this may have unblocked. */
-    public void evictOrphans() throws SQLException {
+    /** Evicts the orphans and the rows with {@code unconvertedValues}, and queues the pending changes that this may have unblocked. */
+    public void evictOrphans(UnconvertedValues unconvertedValues) throws SQLException {
         try (PendingChanges keptRows = new PendingChanges(schema.getSchema())) {
             boolean evicted = false;
             while (!evicted) {
                 try (PendingChanges candidates = new PendingChanges(schema.getSchema())) {
-                    findCandidates(candidates, keptRows);
+                    findCandidates(candidates, keptRows, unconvertedValues);
                     evicted = candidates.listTables().isEmpty() || tryEviction(candidates, keptRows);
                 }
             }
@@ -63,10 +63,19 @@ public final class OrphanEvictor {
         }
     }
 
-    /** Adds an insert to {@code candidates} for each orphan and each descendant of a candidate, except {@code keptRows}. */
-    private void findCandidates(PendingChanges candidates, PendingChanges keptRows) throws SQLException {
+    /** Adds an insert to {@code candidates} for each row to evict and each of its descendants, except {@code keptRows}. */
+    private void findCandidates(PendingChanges candidates, PendingChanges keptRows, UnconvertedValues unconvertedValues)
+            throws SQLException {
         BitSet unscannedTables = new BitSet();
         uncheckedKeys.forEach(key -> unscannedTables.set(key.childTable()));
+        unconvertedValues.forEachRow(schema, pending, writer, row -> {
+            if (!row.isDelete()
+                    && candidates.findChange(row.table, row.key) == null
+                    && keptRows.findChange(row.table, row.key) == null) {
+                candidates.putChange(copyChange(row, row.storedImage), Phase.BLOCKED);
+                unscannedTables.or(findChildTables(row.table));
+            }
+        });
         ReferenceChecker checker = new ReferenceChecker(dialect.getRowStatements(), schema, candidates);
         while (!unscannedTables.isEmpty()) {
             BoundTable table = schema.getTable(unscannedTables.nextSetBit(0));
@@ -74,10 +83,7 @@ public final class OrphanEvictor {
             List<ParentLink> uncheckedLinks = new ArrayList<>(table.getParentLinks());
             uncheckedLinks.removeIf(link -> link.reference() == null
                     || !uncheckedKeys.contains(link.reference().getForeignKey()));
-            BitSet childTables = new BitSet();
-            schema.getSchema().foreignKeys().stream()
-                    .filter(key -> key.parentTable() == table.getIndex())
-                    .forEach(key -> childTables.set(key.childTable()));
+            BitSet childTables = findChildTables(table.getIndex());
             scanReferences(table, batch -> {
                 checker.checkParentsExist(table, uncheckedLinks, batch);
                 checker.checkPendingParents(table, batch);
@@ -96,6 +102,14 @@ public final class OrphanEvictor {
                 });
             });
         }
+    }
+
+    private BitSet findChildTables(int tableIndex) {
+        BitSet childTables = new BitSet();
+        schema.getSchema().foreignKeys().stream()
+                .filter(key -> key.parentTable() == tableIndex)
+                .forEach(key -> childTables.set(key.childTable()));
+        return childTables;
     }
 
     /** Visits all rows, with their key and referencing columns, and NULL for the others, which may be large. */

@@ -35,10 +35,6 @@ public final class FieldEncoder {
         affinity = SqliteAffinity.fromType(localType);
     }
 
-    public int getField() {
-        return field;
-    }
-
     /** Sets the field in each row of {@code batch}, which holds those of {@code rows} from {@code firstRow} on. */
     public void encodeValues(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
         long[] values = rows.getValues(index);

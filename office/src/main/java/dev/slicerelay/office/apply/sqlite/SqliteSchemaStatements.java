@@ -281,9 +281,10 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     /** Later inserts omit the column, and would store its initial value. */
     @Override
-    public void clearColumn(TableName table, String columnName) throws SQLException {
+    public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
         runWithoutTriggers(
-                table, () -> runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName)));
+                table,
+                () -> runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName, condition)));
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));

@@ -84,7 +84,7 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
     }
 
     private boolean examineCommits(Trees cachedTrees) throws SQLException, IOException {
-        dataVersion = dialect.getLog().readDataVersion();
+        long version = dialect.getLog().readDataVersion();
         Trees current = cachedTrees.catalogVersion() == dialect.readCatalogVersion()
                 ? cachedTrees
                 : readTrees(cachedTrees.schema());
@@ -97,6 +97,7 @@ final class SqliteWriteMonitor implements WriteMonitor, AutoCloseable {
             LOG.debug("Cannot tell which tables another connection has written", e);
             return true;
         } finally {
+            dataVersion = version;
             setMark(next);
         }
     }

@@ -26,6 +26,9 @@ public final class WalCheckpointer {
     /** The size to which a restarted WAL is truncated. It has room for the commits during a checkpoint. */
     static final long RETAINED_BYTES = THRESHOLD_BYTES + THRESHOLD_BYTES / 8;
 
+    /** The size of a database file whose first load is still in the WAL. */
+    private static final long MAX_EMPTY_FILE_BYTES = 1024 * 1024;
+
     private static final long OVERSIZED_BYTES = 3 * THRESHOLD_BYTES;
 
     /** An oversized WAL gets a pass this often, even without commits. */
@@ -101,6 +104,10 @@ public final class WalCheckpointer {
         if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
             pass = new CheckpointPass(
                     files, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
+            if (isLargeCommit && files.getPath().toFile().length() < MAX_EMPTY_FILE_BYTES) {
+                // All offices of a machine may be loading, and would otherwise checkpoint together once they are live.
+                pass.endPostponement();
+            }
         } else if (pass != null) {
             if (isLargeCommit) {
                 pass.recordLargeCommit();

@@ -84,6 +84,38 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void removesOrReportsRowWhoseValueHasNoEquivalent() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite keeps the value");
+        String part = "part: id integer; item_id integer > item.id";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size text", part));
+        office.reconcileRows("item|1|small", "item|2|large", "item|3|null", "part|1|2");
+        addNote(1);
+        office.addRefusal("item", "UPDATE", "true");
+        office.addRefusal("item", "INSERT", "true");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size integer", part));
+
+        office.reconcileRows("item|2|50", "item|3|9", "part|1|2");
+
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|null", "3|null");
+        assertThat(office.listExceptions())
+                .containsExactlyInAnyOrder("RETAINED item|1", "PARKED item|2", "PARKED item|3", "HELD part|1");
+        office.restartOffice();
+        assertThat(office.getDatabase().getReport().warnings())
+                .singleElement()
+                .asString()
+                .contains("Column size of table item");
+
+        office.executeSql("DELETE FROM note");
+        office.dropRefusal("item", "INSERT");
+        office.retryExceptions();
+        assertThat(office.queryRows("SELECT item.* FROM item, part ORDER BY 1")).containsExactly("2|50", "3|null");
+        Polling.waitUntil(
+                "the warning has ended",
+                Duration.ofMinutes(1),
+                () -> office.getDatabase().getReport().warnings().isEmpty());
+    }
+
+    @Test
     void convertsOutdatedUniqueValuesThatBecomeEqual() throws SQLException {
         selectSchema("item: id integer; size text unique");
         office.reconcileRows("item|1|7", "item|2|07");
@@ -226,6 +258,28 @@ class ColumnMigrationTest extends OfficeTestBase {
         checkRenumberedRows("item");
     }
 
+    @Test
+    void localValuesStaySavedWhenRowsAreRenumberedWithoutThePreviousKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: id#3 bigint; size integer");
+
+        office.reconcileRows("item|1|9", "item|2|1", "item|3|2");
+
+        assertThat(office.queryRows("SELECT shelf FROM item")).containsExactly("null", "null", "null");
+        assertThat(office.queryRows("SELECT key_columns, value FROM _slicerelay_local_value"))
+                .containsExactlyInAnyOrder("\"id~\"|s1", "\"id~\"|s2");
+    }
+
+    @Test
+    void localValuesFollowAWiderCopyWithoutThePreviousKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: id#3 bigint; size integer");
+
+        office.reconcileRows("item|1|1", "item|2|7", "item|3|2");
+
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "s2", "null");
+    }
+
     private void checkRenumberedRows(String table) throws SQLException {
         assertThat(office.queryRows("SELECT id, shelf, item_id FROM " + table + " LEFT JOIN note ON item_id = old_id"))
                 .containsExactlyInAnyOrder("1|null|null", "2|s1|1", "3|s2|null");
@@ -327,6 +381,31 @@ class ColumnMigrationTest extends OfficeTestBase {
                 "the warning has ended",
                 Duration.ofMinutes(5),
                 () -> office.getDatabase().getReport().warnings().isEmpty());
+    }
+
+    @Test
+    void droppedReferencedColumnDoesNotPreventANewKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: size#2 integer; code#3 text key");
+
+        office.reconcileRows("item|2|b");
+
+        assertThat(office.queryRows("SELECT id, code, item_id FROM item, note")).containsExactly("null|b|1");
+        assertThat(office.getDatabase().getReport().warnings())
+                .singleElement()
+                .asString()
+                .contains("Table note");
+    }
+
+    @Test
+    void retypedReferencedColumnDoesNotPreventANewKey() throws SQLException {
+        loadReferencedItems("item: id integer; size integer");
+        selectSchema("item: id double precision; size integer; code text key");
+
+        office.reconcileRows("item|1|1|a");
+
+        assertThat(office.queryRows("SELECT code, item_id FROM item LEFT JOIN note ON item_id = id"))
+                .containsExactly("a|1");
     }
 
     @Test

@@ -261,18 +261,16 @@ class MigrationTest extends OfficeTestBase {
     }
 
     @Test
-    void refusesToDropColumnThatALocalForeignKeyReferences() throws SQLException {
+    void droppedColumnKeepsOnlyTheValuesThatLocalRowsReference() throws SQLException {
         addLocalReferenceToCode();
+        office.deliverChanges("+item|7|g|Grape");
         selectSchema("item: id integer; name#3 text", PART);
 
-        assertThatThrownBy(() -> office.reconcileRows("item|1|Apple"))
-                .hasMessageContainingAll("column code", "stock", "drop that foreign key");
+        office.reconcileRows("item|7|Grape");
+
+        assertThat(office.queryRows("SELECT id, code FROM item ORDER BY id")).containsExactly("1|a", "7|null");
         assertThat(office.queryRows("SELECT code FROM stock")).containsExactly("a");
-
-        office.executeSql("DROP TABLE stock");
-        office.reconcileRows("item|1|Apple");
-
-        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("1|Apple");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
     }
 
     @Test

@@ -146,6 +146,22 @@ class PostgresOfficeTest {
     }
 
     @Test
+    void guardsRuleThatTheRestoreOfALocalValueFires() throws SQLException {
+        office.deliverChanges("+kind|1|Fruit|null", "+label|1|null");
+        office.executeSql(
+                "ALTER TABLE label ADD shelf text",
+                "UPDATE label SET shelf = 'A1'",
+                "CREATE FUNCTION clear_shelf() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.shelf = NULL; RETURN new; END'",
+                "CREATE TRIGGER clear_shelf BEFORE INSERT ON label FOR EACH ROW EXECUTE FUNCTION clear_shelf()",
+                "CREATE RULE renamed AS ON UPDATE TO label DO ALSO UPDATE kind SET name = 'changed'");
+
+        office.deliverChanges("-label|1");
+        office.deliverChanges("+label|1|null");
+
+        assertThat(office.queryRows("SELECT name, shelf FROM kind, label")).containsExactly("Fruit|A1");
+    }
+
+    @Test
     void appliesLocalRuleToLargeChunk() throws SQLException {
         office.deliverChanges();
         office.deliverChanges();

@@ -1,0 +1,138 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.SqlText;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the rows in which a migration has replaced a value by NULL, because the new type has no equivalent, and whose delivered
+ * change is blocked. Those that {@link OrphanEvictor} cannot delete are listed in {@code _slicerelay_unconverted} until their
+ * exceptions clear. That table is created with its first entry.
+ */
+public final class UnconvertedValues {
+    private final List<ConvertedColumn> columns = new ArrayList<>();
+
+    /** {@code keyHashes} is sorted, and identifies the rows that had a value before the conversion. */
+    private record ConvertedColumn(int tableIndex, int columnIndex, long[] keyHashes) {}
+
+    /** Registers a column before its conversion. {@code keyHashes} are those of the encoded keys of the rows that have a value. */
+    public void addColumn(int tableIndex, int columnIndex, LongStream keyHashes) {
+        columns.add(
+                new ConvertedColumn(tableIndex, columnIndex, keyHashes.sorted().toArray()));
+    }
+
+    /** Visits the blocked change of each row that has lost a value. */
+    void forEachRow(BoundSchema schema, PendingChanges pending, ChangeWriter writer, SqlConsumer<Change> consumer)
+            throws SQLException {
+        for (ConvertedColumn column : columns) {
+            scanColumn(column, schema.getTable(column.tableIndex()), pending, writer, consumer);
+        }
+    }
+
+    private static void scanColumn(
+            ConvertedColumn column,
+            BoundTable table,
+            PendingChanges pending,
+            ChangeWriter writer,
+            SqlConsumer<Change> consumer)
+            throws SQLException {
+        if (!pending.mayHaveChanges(table.getIndex())) {
+            return;
+        }
+        pending.forEachInPhase(
+                table.getIndex(),
+                Phase.BLOCKED,
+                batch -> writer.readStoredImages(table, batch, rows -> {
+                    for (Change row : rows) {
+                        if (row.storedImage != null
+                                && table.parseImage(row.storedImage).isNull(column.columnIndex())
+                                && Arrays.binarySearch(column.keyHashes(), Hashing.hashBytes(row.key)) >= 0) {
+                            consumer.accept(row);
+                        }
+                    }
+                }));
+    }
+
+    /** Adds an entry for each lost value of a stored row. Follows the delivery's writes. */
+    public void saveEntries(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
+            throws SQLException {
+        for (ConvertedColumn column : columns) {
+            BoundTable table = schema.getTable(column.tableIndex());
+            boolean[] hasTable = new boolean[1];
+            scanColumn(column, table, pending, writer, row -> {
+                if (!hasTable[0]) {
+                    dialect.getSession().executeSql(SqlText.loadResource("unconverted-table"));
+                    hasTable[0] = true;
+                }
+                dialect.getSession()
+                        .executeUpdate(
+                                "INSERT INTO _slicerelay_unconverted VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+                                table.getTable().id(),
+                                table.getTable()
+                                        .columns()
+                                        .get(column.columnIndex())
+                                        .id(),
+                                row.key);
+            });
+        }
+    }
+
+    public static boolean hasEntries(Dialect dialect) throws SQLException {
+        Connection connection = dialect.getSession().getConnection();
+        try (ResultSet tables =
+                connection.getMetaData().getTables(null, connection.getSchema(), "_slicerelay_unconverted", null)) {
+            if (!tables.next()) {
+                return false;
+            }
+        }
+        return dialect.getSession().hasRows("SELECT 1 FROM _slicerelay_unconverted");
+    }
+
+    /** Deletes the entries whose rows have no exception any more. Requires {@link #hasEntries}. */
+    public static void pruneEntries(Dialect dialect, Schema schema) throws SQLException {
+        String tableIds = SqlText.joinRange(
+                schema.tables().size(),
+                "",
+                index -> " WHEN " + index + " THEN " + schema.getTable(index).id());
+        dialect.getSession()
+                .executeSql(
+                        "DELETE FROM _slicerelay_unconverted AS u WHERE NOT EXISTS (SELECT 1 FROM _slicerelay_exception e"
+                                + " WHERE e.row_key = u.row_key AND u.table_id = CASE e.table_index WHEN -1 THEN -1"
+                                + tableIds + " END)");
+    }
+
+    public static List<Warning> listWarnings(Dialect dialect, Schema schema) throws SQLException {
+        if (!hasEntries(dialect)) {
+            return List.of();
+        }
+        List<List<Long>> ids = dialect.getSession()
+                .queryList(
+                        "SELECT DISTINCT table_id, column_id FROM _slicerelay_unconverted",
+                        result -> List.of(result.getLong(1), result.getLong(2)));
+        List<Warning> warnings = new ArrayList<>();
+        for (Table table : schema.tables()) {
+            table.columns().stream()
+                    .filter(column -> ids.contains(List.of(table.id(), (long) column.id())))
+                    .forEach(column -> warnings.add(new Warning(
+                            Warning.Kind.VALUE_NOT_CONVERTED,
+                            "Column " + column.name() + " of table " + table.getDisplayName()
+                                    + " is NULL in rows whose values have no equivalent in its new type."
+                                    + " Remove the causes that parked list shows for that table.")));
+        }
+        return warnings;
+    }
+}
