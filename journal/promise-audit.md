@@ -148,3 +148,80 @@ Limits and open points:
   unreachable, deliveries resumed after 12 to 22 s. The cause was not examined.
 - With round trips of 40 to 80 ms, 1% loss and a schema or rule change about every 3 s, deliveries paused for up to the whole 20 s of that
   fault. In the log of one run, each change cancelled the relay's copy for the previous one.
+
+## Fourth audit, with the page merge
+
+A fourth auditor, who wrote none of the product, checked the page merge, the bitmap membership log, shared plans and the pipelined
+feed. The first round ran while fixes were still being made, and the second after them. No run found a violation or a product bug.
+
+### The fault test on one machine
+
+Each row is the five scenarios, with source failovers and random seeds.
+
+| Round | Commit | Faults | States checked | Wrong | Page merges | Slowest convergence |
+|---|---|---|---|---|---|---|
+| 1 | A build from about 74541ac | 651 | 15,646 | 0 | 13,169 | 16.3 s |
+| 1 | f0816a8 | 702 | 16,505 | 0 | 14,917 | 29.8 s |
+| 2 | abe4af8 | 687 | 15,946 | 0 | 14,955 | 20.1 s |
+| 2 | 58fea62 | 698 | 16,518 | 0 | 14,383 | 20.4 s |
+
+| Planted bug | States in violation, round 1 | Round 2 |
+|---|---|---|
+| `merge-lost-cell` | 137 | 284 |
+| `merge-stale-index` | 733 | 263 |
+| `merge-unindexed-frame` | 751 | 2,555 |
+| `skipped-delete` | 1,812 | Not run |
+| `split-delivery` | 154 | Not run |
+
+### Power losses on six machines
+
+A source, two relays and three office machines had 4 cores each. They ran the fault test's roles on `wholesale`, with its schema and
+rule changes. Those deliveries are small and those offices have no local data, so a second installation ran beside them with a new
+recorder, which is not in the repository.
+
+It had 400,000 rows and six SQLite offices, of which three attempted to merge every delivery. Eight writers committed about 400
+transactions a second, each with its entry in a vector clock. One moved a list of about 47,000 rows into or out of every office every
+2 s. Another added, renamed, retyped or dropped a column, or changed an index, every 15 s. Each office had a reader and a local
+writer in other processes, with another build of SQLite.
+
+| Promise | Check |
+|---|---|
+| P1 | `foreign_key_check` finds nothing in any snapshot, local references included. |
+| P2, P4 | The lists, each list's row count and checksum, and the columns are those of the snapshot's clock. No clock entry decreases. |
+| P3 | Time from the last commit until a reader sees it |
+| P5 | A local unique index parks exactly one row and holds its child. Rows that stay for a local reference equal the retained entries in number. |
+| P6 | No snapshot has another row outside the slice. No file left by a power loss contains the marker of an excluded column or of another office. |
+| A merge is one durable transaction | After a power loss, a copy taken before the office restarts passes `integrity_check` and the checks above. It has the last logged delivery, and no older clock than a reader saw. |
+| Local data is never lost | Every acknowledged local row is present. Every local column has its last value, also after its row has left and returned. |
+
+The checker reported each of nine kinds of damage planted in a recorded state.
+
+| | Round 1: eff8b9a | Round 2: abe4af8 | Round 2: 58fea62 |
+|---|---|---|---|
+| Power losses of office, relay and source machines | 32, 4, 3 | 21, 1, 4 | 32, 5, 3 |
+| Partitions | 9 | 9 | 0 |
+| Roles: states checked | 4,713 | 8,600 | 4,295 |
+| Recorder: transactions | 136,991 | 179,605 | 123,349 |
+| Schema changes | 19 | 25 | 16 |
+| Merges of 20,000 rows or more | 604 | 442 | 138 |
+| Distinct states checked | 1,641 | 1,278 | 315 |
+| Files checked after a power loss | 61 of 64 | 34 of 42 | 59 of 64 |
+| Wrong states or files | 0 | 0 | 0 |
+| Slowest convergence | 4.4 s | 2.7 s | 2.3 s |
+
+The next power loss interrupted the copy or the check of the remaining files.
+
+In round 1, only 7 files ended in uncommitted WAL frames. That is a lower bound of the interrupted transactions, since a power loss also
+drops unsynced frames. In round 2, a watcher therefore paused an office when its WAL had at least 300 to 2,500 uncommitted frames. It
+did so 170 times. Of the last run's 63 pauses, 38 ended in a power loss, and the other offices resumed after 20 s.
+
+### Limits and open points
+
+- In round 1, the source role aborted once on `postmaster.pid`, about a second after a power loss. The same command later continued
+  the run, but its last minute of faults met no load. These power losses do not reboot, and in round 2 the killed postmaster was
+  usually still a zombie at the restart. The auditor's start script then deleted the file.
+- On a disk capped at 40 MiB/s, two offices logged `database is locked` twice each, about 20 s after a power loss, and then continued.
+  The holder of the lock was not identified.
+- The cause of the 29.8 s convergence, in `depots`, was not examined.
+- Network traffic was not inspected, so P6 on the wire again rests on `SliceIsolationTest`. Only PostgreSQL 15 was used.
+- These power losses keep direct writes and tear no 4 KiB block. They would not reveal a missing flush of the disk's own cache.
