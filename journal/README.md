@@ -70,6 +70,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Following the bottleneck on 1,500 offices](fleet.md)
 - [The order of large transfers, and where they continue](transfer-order.md)
 - [A move's stages at the relay](relay-stages.md)
+- [Where a move's time goes](move-stages.md)
 - [Not sending an unchanged large value](unchanged-values.md)
 - [400 million rows on one machine](full-data.md)
 - [The comparison with logical replication](peer.md)

@@ -57,7 +57,7 @@ These runs had an 8-core virtual machine to themselves. Variants ran simultaneou
 | Reuse the column arrays of decoded chunks | 725 | 675 | Yes |
 | `-XX:C1InlineStackLimit=40`; also `-XX:C1MaxInlineSize=70` | 700 | 710; 770 and 3 MiB more | No |
 | `-XX:SurvivorRatio=3` | 675 | 695 | No |
-| Spill only the rowids of ascending rows, and decode their chunks again under the lock | 695, and 295 of system time | 795 and 205; 4 MiB more | No |
+| Spill only the rowids of ascending rows, and decode their chunks again under the lock | 695, and 295 of system time | 795 and 205; 4 MiB more | No; commit 9db076bc |
 
 The fullest machine of a move was then replayed without live traffic: 31 JVMs start a gain together and take turns. Differences under 12% are noise.
 
