@@ -60,7 +60,7 @@ The shared disk seems to be the limit: four runs wrote at 700 to 750 MiB/s, and 
 **The comparison at full size failed.** A run of each commit exceeded a timeout of 700 s, and the other four ended with exceptions whose
 messages were not kept. The first killed run may have left the disk full.
 
-The comparison was then made with 60 offices, 40 gainers and 8 losers; [performance.md](../docs/performance.md#against-the-baseline)
+The comparison was then made with 60 offices, 40 gainers and 8 losers; [performance.md](../docs/performance.md#moving-a-price-list)
 has the command. The product is that of 851bf39. Every run verified 9 to 15 offices, and all were exact.
 
 | | Baseline | Final |

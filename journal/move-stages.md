@@ -44,6 +44,7 @@ checkpoint restored 200 ms, and made the first load about 15 s longer.
 - Offices use 24.4 cores in the first minute of peak load, against 21 before. Live deliveries may now be compiled only then, since the load no
   longer uses SQL. A later minute was not measured.
 - One machine loaded 659,000 rows a second at eff8b9a, and 478,000 and 532,000 at b04b28c. In process, the later commit was the faster.
+- Dropping a column of `product` took about twice as long as with the release on the same fleet. One office machine's disk filled during that run.
 - With PostgreSQL offices, the sustainable rate is 2.8 to 3.4 times the peer's, where the release had 3.4 to 6.7 on other machines and seeds.
   The catalog check of each delivery has grown, and was not timed.
 

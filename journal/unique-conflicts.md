@@ -34,3 +34,13 @@ One run with 100,000 rows, on 8 cores with a load average of 53 to 75 from other
 ## Limits
 
 A cycle is one step, however long. With more than 1,024 exceptions, a retry misses a cycle that the hashes do not predict, as under an exclusion constraint.
+
+## On a running cluster
+
+One run on an idle 8-core machine, with 100,000 rows under a local unique index, timed until a later change was visible:
+
+| | SQLite | PostgreSQL |
+|---|---|---|
+| Every value is shifted by one | 1.4 s | 21.7 s |
+| The delivery that parks 100,000 duplicates | 22.8 s | 36.7 s |
+| The slowest of 362 other changes in the next 70 s of retries | 0.14 s | 0.36 s |
