@@ -52,11 +52,6 @@ public final class RecordWriter {
      * Returns the offset at which the caller may write up to {@code maxLength} bytes of text before it calls
      * {@link #commitText}. The call may replace the array of {@link #getBytes}.
      */
-    public int reserveText(int maxLength) {
-        reserveBytes(maxLength);
-        return endOffset;
-    }
-
     public void commitText(int length) {
         endOffset += length;
         appendType(SerialTypes.EMPTY_TEXT + 2L * length);

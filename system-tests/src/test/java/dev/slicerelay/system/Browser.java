@@ -8,9 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
@@ -24,11 +21,7 @@ import org.openqa.selenium.logging.LogType;
 record Browser(ChromeDriver driver) implements AutoCloseable {
     /** Starts a browser, or skips the test if {@code chromedriver} is not on the PATH. */
     static Browser start() {
-        Optional<Path> executable = Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-                .map(directory -> Path.of(directory, "chromedriver"))
-                .filter(Files::isExecutable)
-                .findFirst();
-        Assumptions.assumeTrue(executable.isPresent(), "chromedriver is not installed");
+        File executable = new File(OptionalPrograms.findProgram("chromedriver"));
         ChromeOptions options = new ChromeOptions()
                 .addArguments(
                         "--headless",
@@ -46,7 +39,7 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         }
         return new Browser(new ChromeDriver(
                 new ChromeDriverService.Builder()
-                        .usingDriverExecutable(executable.orElseThrow().toFile())
+                        .usingDriverExecutable(executable)
                         .build(),
                 options));
     }
