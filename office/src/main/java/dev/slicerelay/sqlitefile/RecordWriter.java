@@ -48,15 +48,6 @@ public final class RecordWriter {
                 source.getFieldLength(fieldIndex));
     }
 
-    /**
-     * Returns the offset at which the caller may write up to {@code maxLength} bytes of text before it calls
-     * {@link #commitText}. The call may replace the array of {@link #getBytes}.
-     */
-    public void commitText(int length) {
-        endOffset += length;
-        appendType(SerialTypes.EMPTY_TEXT + 2L * length);
-    }
-
     /** The header starts with its own size, which includes that varint. */
     static int getHeaderSize(int typesLength) {
         return typesLength
