@@ -1,16 +1,10 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.PostgresText;
-import dev.slicerelay.model.Row;
-import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.Scalar;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 
 /**
  * When the columns of one table last changed, and which offices can repeat those changes themselves.
@@ -46,7 +40,7 @@ final class LayoutHistory {
 
     /** Records that the batch whose first horizon is {@code horizon} replaces {@code previous} with {@code next}. */
     void recordChange(Table previous, Table next, long horizon) {
-        int[] sourceColumns = findSourceColumns(previous, next);
+        int[] sourceColumns = TableDiff.between(previous, next).getSourceColumns();
         int keptCount = 0;
         for (int column = 0; column < sourceColumns.length; column++) {
             if (sourceColumns[column] >= 0) {
@@ -68,39 +62,5 @@ final class LayoutHistory {
         if (!next.hasSameLayout(previous)) {
             conversionHorizon.set(horizon);
         }
-    }
-
-    /** Returns a function from images of {@code previous} to images of {@code next}, which is not thread-safe. */
-    static UnaryOperator<byte[]> createConverter(Table previous, Table next) {
-        int[] sourceColumns = findSourceColumns(previous, next);
-        Row initialValues = PostgresText.parseInitialValues(next.columns());
-        RowReader reader = new RowReader(previous.columns());
-        RowWriter writer = new RowWriter(sourceColumns.length);
-        return image -> {
-            reader.wrap(image);
-            for (int column = 0; column < sourceColumns.length; column++) {
-                if (sourceColumns[column] < 0) {
-                    writer.addValue(initialValues, column);
-                } else {
-                    writer.addValue(reader, sourceColumns[column]);
-                }
-            }
-            return writer.finishRow();
-        };
-    }
-
-    /** Returns for each column of {@code next} its index in {@code previous}, or -1 if its values are not kept. */
-    private static int[] findSourceColumns(Table previous, Table next) {
-        List<Integer> ids = previous.columns().stream().map(Column::id).toList();
-        return next.columns().stream()
-                .mapToInt(column -> {
-                    int index = ids.indexOf(column.id());
-                    return index >= 0
-                                    && TypeWidening.keepsValues(
-                                            previous.columns().get(index), column)
-                            ? index
-                            : -1;
-                })
-                .toArray();
     }
 }

@@ -7,6 +7,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.OfficeSets;
@@ -96,7 +97,7 @@ final class TableGraph {
     void bindTable(Table next) {
         layoutHistory.recordChange(table, next, storage.getPosition().horizon() + 1);
         if (!next.hasSameLayout(table)) {
-            index.convertImages(() -> LayoutHistory.createConverter(table, next));
+            index.convertImages(() -> TableDiff.between(table, next).createConverter());
             reader = new RowReader(next.columns());
             oldReader = new RowReader(next.columns());
         }

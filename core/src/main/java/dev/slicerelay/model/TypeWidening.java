@@ -1,7 +1,5 @@
-package dev.slicerelay.closure;
+package dev.slicerelay.model;
 
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.ValueKind;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
