@@ -1,7 +1,11 @@
 package dev.slicerelay.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.RulesImpact;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesFile;
@@ -10,6 +14,7 @@ import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -25,15 +30,25 @@ final class InitCommand extends SourceCommand {
     @Option(names = "--rules", required = true, paramLabel = "FILE", description = "The rules file.")
     private Path rulesFile;
 
-    private record Result(int ruleCount, List<String> tables) {}
+    @Option(names = "--allow-removal", description = "Accept rules under which offices lose a table.")
+    private boolean allowRemoval;
+
+    private record Result(int ruleCount, List<String> tables, RulesImpact.Names gained, RulesImpact.Names lost) {}
 
     @Override
     int runCommand(Source source) throws SQLException {
         RulesFile rules = RulesFile.read(rulesFile);
         Definition definition;
+        AtomicReference<RulesImpact> acceptedImpact = new AtomicReference<>();
         try (Progress _ = startProgress("Installing capture; each table waits for its open writing transactions")) {
             definition = new Installer(source)
-                    .install(rules, List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()));
+                    .install(
+                            rules,
+                            List.of(SecurityStore.getInstallScript(), StatePublisher.getInstallScript()),
+                            impact -> {
+                                requireAllowed(impact);
+                                acceptedImpact.set(impact);
+                            });
             new SecurityStore(source).initialize();
         }
         new Installer(source)
@@ -42,10 +57,35 @@ final class InitCommand extends SourceCommand {
         List<String> tables = definition.getOfficeSchema().tables().stream()
                 .map(Table::getDisplayName)
                 .toList();
+        RulesImpact impact = requireNonNull(acceptedImpact.get());
         printResult(
-                new Result(definition.rules().size(), tables),
+                new Result(definition.rules().size(), tables, impact.gained(), impact.lost()),
                 "Installed " + Formats.formatCount(definition.rules().size(), "rule") + ". Offices receive "
-                        + Formats.formatCount(tables.size(), "table") + ": " + Formats.formatList(tables));
+                        + Formats.formatCount(tables.size(), "table") + ": " + Formats.formatList(tables) + "\n"
+                        + formatImpact("Offices", impact));
         return ExitCode.OK;
+    }
+
+    private void requireAllowed(RulesImpact impact) {
+        List<String> lostTables = impact.lost().tables();
+        if (!allowRemoval && !lostTables.isEmpty()) {
+            printResult(impact, formatImpact("Offices would", impact));
+            throw new ConfigurationException("these rules remove " + Formats.formatCount(lostTables.size(), "table")
+                    + " from every office: " + String.join(", ", lostTables)
+                    + ". Nothing was changed; to confirm the removal, add --allow-removal");
+        }
+    }
+
+    private static String formatImpact(String subject, RulesImpact impact) {
+        return formatNames(subject + " gain", "table", impact.gained().tables())
+                + formatNames(subject + " gain", "column", impact.gained().columns())
+                + formatNames(subject + " lose", "table", impact.lost().tables())
+                + formatNames(subject + " lose", "column", impact.lost().columns());
+    }
+
+    private static String formatNames(String prefix, String noun, List<String> names) {
+        return names.isEmpty()
+                ? ""
+                : prefix + " " + Formats.formatCount(names.size(), noun) + ": " + Formats.formatList(names) + "\n";
     }
 }

@@ -49,6 +49,7 @@ public final class Main {
                 DemoCommand.class,
                 PlanCommand.class,
                 InitCommand.class,
+                RulesCommand.class,
                 TokenCommand.class,
                 RelayCommand.class,
                 OfficeCommand.class,

@@ -43,6 +43,19 @@ public final class Installation {
         }
     }
 
+    /** Returns the installed rules file, or the {@code previous} one, also from a schema that awaits its migration. */
+    public static Optional<String> findRulesText(Source source, boolean previous) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
+                    ? Optional.empty()
+                    : Sql.queryFirstRow(
+                            connection,
+                            Sql.getResource(Installation.class, "read-rules-text.sql"),
+                            row -> row.getString(1),
+                            previous ? "previous_rules" : "rules");
+        }
+    }
+
     public static History readHistory(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
             readRules(connection);

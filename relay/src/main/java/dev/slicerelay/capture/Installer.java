@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Creates, changes and removes capture in a source while its writers keep working. */
 public final class Installer {
@@ -30,9 +31,16 @@ public final class Installer {
      * @param extraScripts the scripts of other packages, as {@link SourceSchema} describes them
      */
     public Definition install(RulesFile rules, List<String> extraScripts) throws SQLException {
+        return install(rules, extraScripts, _ -> {});
+    }
+
+    /** As {@link #install(RulesFile, List)}. {@code impactCheck} runs before any change, and throws to prevent it. */
+    public Definition install(RulesFile rules, List<String> extraScripts, Consumer<RulesImpact> impactCheck)
+            throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
             Compilation compilation = compileRules(rules);
             Publications.requireUnpublished(connection);
+            impactCheck.accept(RulesImpact.readImpact(connection, compilation));
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
             SourceSchema.migrateSchema(connection, extraScripts, LOCK_RETRY_TIMEOUT);
             Installation.requireSameOrigin(connection);

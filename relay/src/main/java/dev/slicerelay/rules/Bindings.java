@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param references the followed foreign keys
  * @param tables by the table's name in the rules file
  * @param labels the enum labels that each predicate names, by the index of its rule
+ * @param deliveredTables what offices receive
  */
 record Bindings(
         int version,
@@ -36,7 +37,8 @@ record Bindings(
         Map<Long, List<Integer>> keys,
         List<Reference> references,
         Map<String, BoundTable> tables,
-        Map<Integer, List<BoundLabel>> labels) {
+        Map<Integer, List<BoundLabel>> labels,
+        List<DeliveredTable> deliveredTables) {
     private static final int VERSION = 2;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -50,7 +52,8 @@ record Bindings(
                 new TreeMap<>(),
                 new ArrayList<>(),
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                new ArrayList<>());
     }
 
     static Bindings parseJson(@Nullable String json) {

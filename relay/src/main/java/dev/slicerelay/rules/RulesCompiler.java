@@ -115,6 +115,10 @@ public final class RulesCompiler {
         signatures.add("offices " + officesTable + " " + replicated);
         Definition definition = new Definition(computeId(schema), schema, officesTable, replicated, rules);
         recordSchema(schema);
+        definition
+                .getOfficeSchema()
+                .tables()
+                .forEach(table -> current.deliveredTables().add(DeliveredTable.fromTable(table)));
         return new Compilation(
                 definition,
                 current.formatJson(),

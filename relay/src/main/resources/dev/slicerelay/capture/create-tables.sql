@@ -9,6 +9,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.installation (
     -- Until then, polling relays leave the next horizon number to a caller that needs it for a pinned snapshot.
     reserved_until timestamptz
 );
+ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS previous_rules text;
 INSERT INTO slicerelay.installation (format_version) VALUES (0) ON CONFLICT DO NOTHING;
 
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.

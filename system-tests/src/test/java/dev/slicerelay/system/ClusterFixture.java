@@ -99,12 +99,12 @@ public final class ClusterFixture implements AfterEachCallback {
     }
 
     /** Runs {@code init}, for the first time or as a rule change. */
-    public void installRules(String newRulesText) {
+    public void installRules(String newRulesText, String... options) {
         rulesText = newRulesText;
         if (recorder != null) {
             runTransaction("add rules", connection -> CommitRecorder.addRules(connection, newRulesText));
         }
-        cluster.installRules(newRulesText);
+        cluster.installRules(newRulesText, options);
         if (recorder != null) {
             runTransaction("remove old rules", CommitRecorder::removeOldRules);
         }

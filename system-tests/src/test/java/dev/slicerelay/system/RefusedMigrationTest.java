@@ -69,7 +69,7 @@ final class RefusedMigrationTest {
                 FOR EACH ROW WHEN (old.id = 4) EXECUTE FUNCTION refuse_row()
             """);
 
-        fixture.installRules(RULES.replace("- {table: price, child_of: account}", ""));
+        fixture.installRules(RULES.replace("- {table: price, child_of: account}", ""), "--allow-removal");
 
         fixture.getBase()
                 .awaitExceptions("parked price 3", "parked price 4", "retained product 4", "retained product 5");

@@ -92,7 +92,8 @@ final class RuleChangeTest {
         base.allowWarning("\"price\" does not exist");
         source.execute("DROP TABLE price");
         fixture.installRules(
-                RULES.replace("closed_on IS NULL", "id > 4").replace("  - {table: price, child_of: account}\n", ""));
+                RULES.replace("closed_on IS NULL", "id > 4").replace("  - {table: price, child_of: account}\n", ""),
+                "--allow-removal");
         fixture.catchUpOfflineOffices();
         assertThat(fixture.getOffices())
                 .allSatisfy(

@@ -103,8 +103,8 @@ final class SchemaChangeFixture implements AfterEachCallback {
         startNodes(relayCount);
     }
 
-    void installRules(String rules) {
-        base.installRules(rules);
+    void installRules(String rules, String... options) {
+        base.installRules(rules, options);
         oracleRules = rules;
     }
 

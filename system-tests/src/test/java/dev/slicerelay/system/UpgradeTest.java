@@ -1,6 +1,7 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
@@ -61,7 +62,7 @@ class UpgradeTest {
 
             Files.delete(script);
             Files.createSymbolicLink(script, current);
-            cluster.installRules(RULES);
+            migrateSource(cluster);
             source.execute("UPDATE account SET balance = 9.50 WHERE id < 3");
             cluster.getRelays().forEach(NodeProcess::start);
             Awaitility.await()
@@ -76,6 +77,13 @@ class UpgradeTest {
             checkOffices(cluster);
             assertThat(countBytes(proxies) - previousByteCount).isLessThan(SLICE_BYTES / 2);
         }
+    }
+
+    private static void migrateSource(LocalCluster cluster) {
+        String rules = cluster.runCommand("rules", "show").requireSuccess();
+        assertThatThrownBy(() -> cluster.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}"))
+                .hasMessageContaining("remove 1 table from every office: account");
+        cluster.installRules(rules);
     }
 
     private static List<TcpProxy> startOffices(LocalCluster cluster) {

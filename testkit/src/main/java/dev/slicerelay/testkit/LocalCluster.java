@@ -102,9 +102,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Runs {@code init} with the text of a rules file, and throws if it fails. */
-    public void installRules(String rulesText) {
+    public void installRules(String rulesText, String... options) {
         Path rulesFile = FileTrees.writeText(directory.resolve("rules.yaml"), rulesText);
-        runHelperCommand("init", "--rules", rulesFile.toString()).requireSuccess();
+        runHelperCommand(Stream.concat(Stream.of("init", "--rules", rulesFile.toString()), Stream.of(options))
+                        .toArray(String[]::new))
+                .requireSuccess();
     }
 
     /** Creates the token of every office with one command, which saves a command for each office started later. */

@@ -100,7 +100,7 @@ final class StepRunner {
         Path rulesFile =
                 FileTrees.writeText(cluster.getDirectory().resolve("rules.yaml"), LoadTable.appendRule(rulesText));
         Polling.waitUntil("init succeeds", RETRY_TIMEOUT, () -> {
-            CommandResult result = cluster.runCommand("init", "--rules", rulesFile.toString());
+            CommandResult result = cluster.runCommand("init", "--allow-removal", "--rules", rulesFile.toString());
             if (result.exitStatus() == USAGE_EXIT_STATUS) {
                 result.requireSuccess();
             }
