@@ -27,24 +27,24 @@ final class BatchWriter {
     }
 
     void upsertRow(int table, byte[] image) {
-        tables.get(table).queueWrite(null, image);
+        tables.get(table).rows.queueWrite(null, image);
         countWrite(image.length);
     }
 
     void deleteRow(int table, byte[] key) {
-        tables.get(table).queueWrite(key, null);
+        tables.get(table).rows.queueWrite(key, null);
         countWrite(key.length);
     }
 
     void deleteAllRows(int table) {
         applyQueuedWrites();
-        tables.get(table).deleteAllRows();
+        tables.get(table).rows.deleteAllRows();
     }
 
     /** Applies all writes, after which each row has its final image. */
     void finishWrites() {
         applyQueuedWrites();
-        tables.forEach(TableGraph::applyDeletes);
+        tables.forEach(table -> table.rows.applyDeletes());
     }
 
     /** Updates the edges, domains and masks of the written rows, and invalidates the sets that depend on them. */
@@ -74,7 +74,9 @@ final class BatchWriter {
     }
 
     private void applyQueuedWrites() {
-        processTables(TableGraph::getQueuedWriteCount, TableGraph::applyQueuedWrites);
+        processTables(
+                table -> table.rows.getQueuedWriteCount(),
+                (table, prefetcher) -> table.rows.applyQueuedWrites(prefetcher));
         queuedWriteCount = 0;
         queuedBytes = 0;
     }

@@ -73,7 +73,7 @@ final class BulkClosure {
         table.index.finishLoad();
         table.edges.forEach(edge -> edge.reserveRows(table.getRowLimit()));
         table.masks.forEach(mask -> mask.reserveRows(table.getRowLimit()));
-        RowReader reader = new RowReader(table.table.columns());
+        RowReader reader = new RowReader(table.rows.table.columns());
         for (KeyDomain.Secondary domain : table.domains) {
             for (int row = 0; row < table.getRowLimit(); row++) {
                 domain.updateRow(row, reader.wrap(table.readImage(row)));
@@ -82,7 +82,7 @@ final class BulkClosure {
     }
 
     private void linkRows(TableGraph table, int fromRow, int rowCount) {
-        RowReader reader = new RowReader(table.table.columns());
+        RowReader reader = new RowReader(table.rows.table.columns());
         List<ReferenceKey> encoders =
                 table.edges.stream().map(Edge::createEncoder).toList();
         var evaluators = table.masks.stream().map(RuleMask::createEvaluator).toList();
@@ -119,7 +119,7 @@ final class BulkClosure {
     }
 
     private void addMissingValues(TableGraph table) {
-        RowReader reader = new RowReader(table.table.columns());
+        RowReader reader = new RowReader(table.rows.table.columns());
         for (Edge edge : table.edges) {
             int rowLimit = edgesWithMissingValues.contains(edge) ? table.getRowLimit() : 0;
             for (int row = 0; row < rowLimit; row++) {

@@ -70,7 +70,8 @@ final class Explainer {
     private @Nullable RowExplanation tryExplainRow(TableGraph table, byte[] key) {
         int row = table.index.findId(key);
         if (!hasRow(table, row)) {
-            return new RowExplanation(false, List.of(formatKey(table.table, key) + " does not exist at the source"));
+            return new RowExplanation(
+                    false, List.of(formatKey(table.rows.table, key) + " does not exist at the source"));
         }
         Node node = new Node(table.getSliceLayer(), row);
         if (!hasOffice(node)) {
@@ -164,7 +165,7 @@ final class Explainer {
 
     private void addRuleFailures(Node node, List<String> lines, Deque<Node> parents) {
         if (node.layer().seeds.isEmpty() && node.layer().inputs.isEmpty()) {
-            lines.add("no rule selects rows of " + node.layer().table.table.getDisplayName());
+            lines.add("no rule selects rows of " + node.layer().table.rows.table.getDisplayName());
         }
         for (RuleMask seed : node.layer().seeds) {
             lines.add(formatFailure(
@@ -176,7 +177,7 @@ final class Explainer {
                             : "the office does not exist"));
         }
         for (Flow input : node.layer().inputs) {
-            String sourceName = input.source().table.table.getDisplayName();
+            String sourceName = input.source().table.rows.table.getDisplayName();
             if (input instanceof Flow.ToChildren flow) {
                 lines.add(formatFailure(node, flow.mask().rule, () -> {
                     Node parent = new Node(flow.source(), flow.edge().getParent(node.row()));
@@ -219,7 +220,7 @@ final class Explainer {
 
     private static Row readRow(Node node) {
         TableGraph table = node.layer().table;
-        return new RowReader(table.table.columns()).wrap(table.readImage(node.row()));
+        return new RowReader(table.rows.table.columns()).wrap(table.readImage(node.row()));
     }
 
     private String getColumnName(Rule rule, Rule.OfficeColumn selector) {
@@ -235,7 +236,8 @@ final class Explainer {
         Row row = readRow(node);
         return row.isNull(column)
                 ? "NULL"
-                : PostgresText.formatValue(node.layer().table.table.columns().get(column), row, column);
+                : PostgresText.formatValue(
+                        node.layer().table.rows.table.columns().get(column), row, column);
     }
 
     private static String formatEdge(Edge edge) {
@@ -244,7 +246,7 @@ final class Explainer {
 
     private static String formatNode(Node node) {
         TableGraph table = node.layer().table;
-        return formatKey(table.table, table.index.readKey(node.row()));
+        return formatKey(table.rows.table, table.index.readKey(node.row()));
     }
 
     private static String formatKey(Table table, byte[] key) {

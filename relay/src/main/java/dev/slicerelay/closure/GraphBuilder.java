@@ -121,7 +121,7 @@ final class GraphBuilder {
     private void planRule(Rule rule) {
         TableGraph table = tables.get(rule.table());
         Layer target = table.selectedLayer;
-        RuleMask mask = new RuleMask(rule, table.table, offices, memory);
+        RuleMask mask = new RuleMask(rule, table.rows.table, offices, memory);
         masks.put(canonicalRules.indexOf(rule), mask);
         if (!mask.isConstant()) {
             table.masks.add(mask);

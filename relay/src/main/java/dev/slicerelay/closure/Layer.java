@@ -23,6 +23,7 @@ final class Layer implements AutoCloseable {
     private static final int LOADED_ROWS_PER_TASK = 4096;
 
     final TableGraph table;
+    final PagedArray setsByRow;
 
     /** The {@code all_offices} and {@code office_column} rules. */
     final List<RuleMask> seeds = new ArrayList<>();
@@ -39,7 +40,7 @@ final class Layer implements AutoCloseable {
 
     private final Storage storage;
     private final SetStore sets;
-    private final PagedArray setsByRow;
+
     private final RowSet invalidRows = new RowSet();
     private final RowSet retractedRows = new RowSet();
     private final RowSet savedRows = new RowSet();

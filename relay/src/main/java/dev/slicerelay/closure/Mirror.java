@@ -58,7 +58,7 @@ public final class Mirror implements Slices, AutoCloseable {
         storage = new Storage(directory, definition.id());
         offices = new OfficeDirectory(definition.schema().getTable(definition.officesTable()), storage.getSets());
         for (Table table : definition.schema().tables()) {
-            tables.add(new TableGraph(tables.size(), table, storage));
+            tables.add(new TableGraph(tables.size(), new StoredTable(table, storage), storage));
         }
         GraphBuilder builder = new GraphBuilder(definition, storage, offices, tables);
         stages = builder.buildStages();
@@ -98,7 +98,7 @@ public final class Mirror implements Slices, AutoCloseable {
     /** Adds rows with distinct keys before the first commit. Several threads may call it at once. */
     public void loadRows(int table, List<byte[]> images) {
         requireState(state == State.LOADING, "loadRows");
-        runWrite(() -> tables.get(table).loadRows(images));
+        runWrite(() -> tables.get(table).rows.loadRows(images));
     }
 
     /** Starts a batch under {@code next}, which has the same graph. The batch must replace each table whose layout differs. */
@@ -268,7 +268,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     @Override
     public LayoutHorizons getLayoutHorizons(int table) {
-        return tables.get(table).layoutHistory.getHorizons();
+        return tables.get(table).rows.layoutHistory.getHorizons();
     }
 
     @Override
@@ -298,7 +298,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     @Override
     public void scanRows(int table, int fromRow, int toRow, int slot, long changedAfter, RowConsumer consumer) {
-        getCommittedTable(table).scanRows(fromRow, toRow, slot, changedAfter, consumer);
+        getCommittedTable(table).rows.scanRows(fromRow, toRow, slot, changedAfter, consumer);
     }
 
     private TableGraph getCommittedTable(int table) {

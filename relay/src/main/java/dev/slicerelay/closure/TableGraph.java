@@ -1,36 +1,26 @@
 package dev.slicerelay.closure;
 
 import static dev.slicerelay.store.RowImages.ABSENT;
-import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one table, and the parts of the key graph that their values determine. Writes only store images; the commit
- * links each row once, from its final values, so the order of a batch's writes does not matter.
+ * The parts of the key graph that the values of one table's rows determine. The commit links each written row once, from its
+ * final values, so the order of a batch's writes does not matter.
  */
 final class TableGraph {
-    private static final int BLOCK_SHIFT = 4;
-    private static final int SCANNED_BLOCK_COUNT = 32;
-
     final int tableIndex;
+    final StoredTable rows;
 
     final KeyIndex index;
     final Layer selectedLayer;
@@ -44,40 +34,22 @@ final class TableGraph {
     /** The masks that depend on row values. */
     final List<RuleMask> masks = new ArrayList<>();
 
-    final LayoutHistory layoutHistory;
-
-    Table table;
-
     private final Storage storage;
-
-    /** For each block of 16 rows, the horizon of its latest version. */
-    private final PagedArray blockHorizons;
-
-    private final RowSet deletedRows = new RowSet();
-
-    /** The writes that are not applied yet, in order. The key of an upsert and the image of a delete are null. */
-    private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
-
-    private final List<byte @Nullable []> queuedImages = new ArrayList<>();
     private Layer sliceLayer;
     private RowReader reader;
     private RowReader oldReader;
 
-    /** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
-    private boolean isReplaced;
-
-    TableGraph(int tableIndex, Table table, Storage storage) {
+    TableGraph(int tableIndex, StoredTable rows, Storage storage) {
         this.tableIndex = tableIndex;
-        this.table = table;
+        this.rows = rows;
         this.storage = storage;
-        index = storage.createIndex(image -> RowWriter.extractKey(this.table, image));
-        layoutHistory = new LayoutHistory(storage.getMemory());
-        reader = new RowReader(table.columns());
-        oldReader = new RowReader(table.columns());
-        blockHorizons = storage.getMemory().createArray();
-        changes = new TableChanges(storage);
+        index = rows.index;
+        changes = rows.changes;
+        reader = new RowReader(rows.table.columns());
+        oldReader = new RowReader(rows.table.columns());
         selectedLayer = new Layer(this, storage);
         sliceLayer = selectedLayer;
+        rows.sliceSets = sliceLayer.setsByRow;
     }
 
     /** Returns the layer of selected or referenced rows, which is the selected layer if references add nothing. */
@@ -91,24 +63,20 @@ final class TableGraph {
 
     void createSliceLayer() {
         sliceLayer = new Layer(this, storage);
+        rows.sliceSets = sliceLayer.setsByRow;
     }
 
-    /** Switches to {@code next}. If its layout differs, the images are converted as {@link LayoutHistory} describes. */
     void bindTable(Table next) {
-        layoutHistory.recordChange(table, next, storage.getPosition().horizon() + 1);
-        if (!next.hasSameLayout(table)) {
-            index.convertImages(() -> TableDiff.between(table, next).createConverter());
-            reader = new RowReader(next.columns());
-            oldReader = new RowReader(next.columns());
-        }
-        table = next;
+        rows.bindTable(next);
+        reader = new RowReader(next.columns());
+        oldReader = new RowReader(next.columns());
     }
 
     /** Gives {@code mask} another version of its rule, and evaluates every row if the predicate differs. */
     void bindRule(RuleMask mask, Rule rule) {
         boolean hasSameFilter = mask.rule.getFilterSignature().equals(rule.getFilterSignature());
         boolean wasConstant = mask.isConstant();
-        mask.bindRule(rule, table);
+        mask.bindRule(rule, rows.table);
         if (hasSameFilter) {
             return;
         }
@@ -130,121 +98,7 @@ final class TableGraph {
     }
 
     byte[] readImage(int row) {
-        return storage.getImages().readImage(index.getAddress(row));
-    }
-
-    void loadRows(List<byte[]> images) {
-        RowReader loadReader = new RowReader(table.columns());
-        index.loadRows(
-                images.stream()
-                        .map(image -> RowWriter.encodeKey(table, loadReader.wrap(image)))
-                        .toList(),
-                images);
-    }
-
-    void queueWrite(byte @Nullable [] deletedKey, byte @Nullable [] image) {
-        queuedKeys.add(deletedKey);
-        queuedImages.add(image);
-    }
-
-    int getQueuedWriteCount() {
-        return queuedKeys.size();
-    }
-
-    void applyQueuedWrites(Prefetcher prefetcher) {
-        int[][] unchangedRows = new int[isReplaced ? Math.ceilDiv(queuedKeys.size(), Prefetcher.GROUP_SIZE) : 0][];
-        if (isReplaced) {
-            ParallelTasks.runTasks(
-                    unchangedRows.length,
-                    group -> unchangedRows[group] = findUnchangedRows(group * Prefetcher.GROUP_SIZE));
-        }
-        for (int start = 0; start < queuedKeys.size(); start += Prefetcher.GROUP_SIZE) {
-            int end = Math.min(queuedKeys.size(), start + Prefetcher.GROUP_SIZE);
-            if (!isReplaced || !keepRows(unchangedRows[start / Prefetcher.GROUP_SIZE], end - start)) {
-                applyWrites(queuedKeys.subList(start, end), queuedImages.subList(start, end), prefetcher);
-            }
-        }
-        queuedKeys.clear();
-        queuedImages.clear();
-    }
-
-    /** Returns the rows that already have the images of the group of writes from {@code start}. It changes no state. */
-    private int[] findUnchangedRows(int start) {
-        RowReader keyReader = new RowReader(table.columns());
-        List<byte[]> images =
-                queuedImages.subList(start, Math.min(queuedImages.size(), start + Prefetcher.GROUP_SIZE)).stream()
-                        .filter(Objects::nonNull)
-                        .map(Objects::<byte[]>requireNonNull)
-                        .toList();
-        List<byte @Nullable []> keys = new ArrayList<>();
-        images.forEach(image -> keys.add(RowWriter.encodeKey(table, keyReader.wrap(image))));
-        int[] rows = index.findIds(keys);
-        return IntStream.range(0, rows.length)
-                .filter(write -> rows[write] != KeyIndex.NOT_FOUND
-                        && index.getAddress(rows[write]) != ABSENT
-                        && Arrays.equals(readImage(rows[write]), images.get(write)))
-                .map(write -> rows[write])
-                .toArray();
-    }
-
-    /** Applies a group of {@code writeCount} writes, if all of them name {@code unchangedRows} that the batch has not written. */
-    private boolean keepRows(int[] unchangedRows, int writeCount) {
-        if (unchangedRows.length < writeCount || Arrays.stream(unchangedRows).anyMatch(changes.rows::contains)) {
-            return false;
-        }
-        Arrays.stream(unchangedRows).forEach(deletedRows::remove);
-        return true;
-    }
-
-    private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> images, Prefetcher prefetcher) {
-        for (int write = 0; write < keys.size(); write++) {
-            byte[] image = images.get(write);
-            if (image != null) {
-                keys.set(write, RowWriter.encodeKey(table, reader.wrap(image)));
-            }
-        }
-        int[] rows = index.findIds(keys);
-        index.prefetchImages(rows);
-        sliceLayer.followSets(prefetcher.startAt(rows, 0, rows.length));
-        for (int write = 0; write < rows.length; write++) {
-            byte[] key = requireNonNull(keys.get(write));
-            byte[] image = images.get(write);
-            // An earlier write of the group may have added the key.
-            int row = rows[write] == KeyIndex.NOT_FOUND ? index.findId(key) : rows[write];
-            if (image != null) {
-                writeImage(row == KeyIndex.NOT_FOUND ? index.addId(key) : row, image);
-            } else if (row != KeyIndex.NOT_FOUND) {
-                deletedRows.add(row);
-            }
-        }
-    }
-
-    private void writeImage(int row, byte[] image) {
-        deletedRows.remove(row);
-        long oldAddress = index.getAddress(row);
-        long horizon = storage.getPosition().horizon() + 1;
-        if (index.writeImage(row, image, horizon)) {
-            changes.recordRow(row, oldAddress, sliceLayer.getSet(row));
-            blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
-        }
-    }
-
-    void deleteAllRows() {
-        isReplaced = true;
-        for (int row = 0; row < getRowLimit(); row++) {
-            deletedRows.add(row);
-        }
-    }
-
-    /** Deletes the rows for which a delete was the batch's last write. */
-    void applyDeletes() {
-        isReplaced = false;
-        deletedRows.drain(row -> {
-            if (index.getAddress(row) != ABSENT) {
-                changes.recordRow(row, index.getAddress(row), sliceLayer.getSet(row));
-                index.deleteRow(row);
-            }
-        });
+        return rows.readImage(row);
     }
 
     /** Gives {@code entryCount} written rows their values of the referenced unique keys. */
@@ -331,52 +185,6 @@ final class TableGraph {
     void resolveNewOffices() {
         for (RuleMask mask : masks) {
             mask.findResolvedRows(getRowLimit(), row -> updateMask(mask, row, reader.wrap(readImage(row))));
-        }
-    }
-
-    /** Implements {@link Slices#scanRows}. */
-    void scanRows(int fromRow, int toRow, int slot, long changedAfter, Slices.RowConsumer consumer) {
-        int rowLimit = Math.min(toRow, getRowLimit());
-        int endBlock = Math.ceilDiv(rowLimit, 1 << BLOCK_SHIFT);
-        int[] sets = new int[SCANNED_BLOCK_COUNT << BLOCK_SHIFT];
-        int block = blockHorizons.findLongAbove(fromRow >> BLOCK_SHIFT, endBlock, changedAfter);
-        while (block < endBlock) {
-            int nextBlock = block + 1;
-            while (nextBlock < Math.min(endBlock, block + SCANNED_BLOCK_COUNT)
-                    && blockHorizons.getLong(nextBlock) > changedAfter) {
-                nextBlock++;
-            }
-            int firstRow = Math.max(fromRow, block << BLOCK_SHIFT);
-            scanRun(
-                    firstRow,
-                    (int) Math.min(rowLimit, (long) nextBlock << BLOCK_SHIFT) - firstRow,
-                    slot,
-                    sets,
-                    consumer);
-            block = blockHorizons.findLongAbove(nextBlock, endBlock, changedAfter);
-        }
-    }
-
-    /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
-    private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
-        sliceLayer.copySets(firstRow, rowCount, sets);
-        OfficeSets officeSets = storage.getSets();
-        int lastSet = OfficeSets.EMPTY;
-        int containsSlot = 0;
-        int memberCount = 0;
-        for (int offset = 0; offset < rowCount; offset++) {
-            if (sets[offset] != lastSet) {
-                lastSet = sets[offset];
-                containsSlot = officeSets.containsOffice(lastSet, slot) ? 1 : 0;
-            }
-            sets[offset] = containsSlot;
-            memberCount += containsSlot;
-        }
-        for (int offset = 0; memberCount > 0; offset++) {
-            if (sets[offset] != 0) {
-                memberCount--;
-                consumer.accept(firstRow + offset, index.getAddress(firstRow + offset));
-            }
         }
     }
 }
