@@ -25,10 +25,24 @@ groups:
       - alert: SlicerelayOfficeLagging
         expr: >-
           max by (office) (slicerelay_office_lag_seconds) > 60
-          unless on (office) slicerelay_office_state{state="revoked"}
+          unless on (office) slicerelay_office_state{state=~"revoked|paused"}
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Office {{ $labels.office }} is {{ $value | humanizeDuration }} behind"}
+      - alert: SlicerelayOfficePaused
+        expr: >-
+          max by (office) (slicerelay_office_state{state="paused"}) == 1
+          unless on () max(slicerelay_capture_blocked) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Office {{ $labels.office }} is paused until slicerelay resume"}
+      - alert: SlicerelayRowCountCollapsed
+        expr: >-
+          max by (office) (slicerelay_office_rows)
+          < 0.5 * max by (office) (max_over_time(slicerelay_office_rows[1h]))
+          unless on (office) slicerelay_office_state{state="revoked"}
+        labels: {severity: critical}
+        annotations: {summary: "Office {{ $labels.office }} has lost over half of its rows within an hour"}
       - alert: SlicerelayOfficeFailing
         expr: max by (office) (slicerelay_office_state{state="failing"}) == 1
         for: 2m

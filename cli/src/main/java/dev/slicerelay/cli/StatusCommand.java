@@ -145,6 +145,9 @@ final class StatusCommand extends SourceCommand {
         if (office.state() == OfficeStatus.State.DUPLICATED) {
             details.add("several processes use this office id");
         }
+        if (!office.pauseReason().isEmpty()) {
+            details.add(office.pauseReason());
+        }
         if (office.silenceMillis() > 0) {
             details.add("silent for " + Formats.formatMillis(office.silenceMillis()));
         }

@@ -140,6 +140,11 @@ final class VerifyCommand extends SourceCommand {
     }
 
     private OfficeResult verifyOffice(RelayCommands relays, FleetStatus fleet, String officeId) {
+        String pauseReason =
+                fleet.findOffice(officeId).map(OfficeStatus::pauseReason).orElse("");
+        if (!pauseReason.isEmpty()) {
+            return OfficeResult.ofFailure(officeId, pauseReason);
+        }
         try {
             RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);
             Outcome outcomeIfDifferent = verification.repaired() ? Outcome.REPAIRED : Outcome.DIFFERENT;

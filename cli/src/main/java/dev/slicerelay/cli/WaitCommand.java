@@ -58,6 +58,10 @@ final class WaitCommand extends SourceCommand {
             return Formats.formatCount(outcome.applied().size(), "office") + " applied horizon " + outcome.horizon()
                     + ".";
         }
+        if (!outcome.paused().isEmpty() && outcome.paused().equals(outcome.pending())) {
+            return "Paused offices: " + Formats.formatList(outcome.paused())
+                    + "\nRun 'slicerelay status' for the cause, and 'slicerelay resume' to continue.";
+        }
         return (outcome.pending().isEmpty()
                         ? "No office is connected."
                         : "Timed out after " + Formats.formatMillis(timeout.toMillis())

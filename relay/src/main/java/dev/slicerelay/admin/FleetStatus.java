@@ -1,5 +1,7 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
@@ -48,9 +50,11 @@ public record FleetStatus(
         List<PublishedState.RelayRow> relayRows;
         List<PublishedState.OfficeRow> officeRows;
         List<Warning> warnings;
+        DeliveryPolicy policy;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
+            policy = PauseStore.readPolicy(connection);
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
@@ -63,7 +67,7 @@ public record FleetStatus(
                                 .count()))
                 .toList();
         List<OfficeStatus> offices = officeRows.stream()
-                .map(row -> OfficeStatus.of(row, status))
+                .map(row -> OfficeStatus.of(row, status, policy.getPause(row.id())))
                 .sorted(OfficeStatus.WORST_FIRST)
                 .toList();
         SourceStatus.OpenTransaction oldest = status.oldestTransaction();

@@ -1,5 +1,6 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentRowCount the progress of the transfer in flight towards {@code expectedRowCount}
  * @param exceptionListId changes whenever the office reports its parked, held and retained rows
  * @param error why the office could not apply its last delivery, or empty
+ * @param pauseReason why {@code pause} or {@code max_removal_percent} has stopped its deliveries, or empty
  */
 public record OfficeStatus(
         String office,
@@ -38,6 +40,7 @@ public record OfficeStatus(
         long expectedRowCount,
         long repairedRowCount,
         String error,
+        String pauseReason,
         List<Warning> warnings) {
     /** An office that moves to another relay closes one session before it opens the next. This bounds the gap. */
     static final long HANDOVER_TIMEOUT_MILLIS = 3_000;
@@ -65,7 +68,7 @@ public record OfficeStatus(
         REVOKED
     }
 
-    static OfficeStatus of(PublishedState.OfficeRow row, SourceStatus source) {
+    static OfficeStatus of(PublishedState.OfficeRow row, SourceStatus source, DeliveryPolicy.OfficePause pause) {
         SessionReport report = row.report();
         Position position = report.resolvePosition();
         long unobservedMillis = row.isRunning() ? 0 : row.ageMillis();
@@ -73,7 +76,7 @@ public record OfficeStatus(
         long lagMillis = row.connected() ? report.lagMillis() : row.extrapolateLagMillis();
         return new OfficeStatus(
                 row.id(),
-                classifyOffice(row, source, behind),
+                classifyOffice(row, source, behind, pause.paused()),
                 row.connected(),
                 row.isRunning(),
                 row.relay(),
@@ -89,6 +92,7 @@ public record OfficeStatus(
                 report.expectedRowCount(),
                 report.repairedRowCount(),
                 report.error(),
+                pause.describePause(),
                 NodeWarnings.listWarnings(row));
     }
 
@@ -119,17 +123,19 @@ public record OfficeStatus(
                 expectedRowCount,
                 repairedRowCount,
                 error.isEmpty() ? "" : replacement,
+                pauseReason,
                 warnings.stream()
                         .map(warning -> new Warning(warning.kind(), replacement))
                         .toList());
     }
 
-    private static State classifyOffice(PublishedState.OfficeRow row, SourceStatus source, boolean behind) {
+    private static State classifyOffice(
+            PublishedState.OfficeRow row, SourceStatus source, boolean behind, boolean paused) {
         SessionReport report = row.report();
         if (!row.hasToken()) {
             return State.REVOKED;
         } else if (row.relay() == null) {
-            return State.NEVER_CONNECTED;
+            return paused ? State.PAUSED : State.NEVER_CONNECTED;
         } else if (report.phase() == SessionStatus.Phase.FOREIGN_HISTORY
                 && !source.history().supersedesPosition(report.applied())) {
             return State.FOREIGN_HISTORY;
@@ -137,6 +143,8 @@ public record OfficeStatus(
             return State.DUPLICATED;
         } else if (row.isRunning() && !report.error().isEmpty()) {
             return report.phase() == SessionStatus.Phase.NEEDS_UPGRADE ? State.NEEDS_UPGRADE : State.FAILING;
+        } else if (paused) {
+            return State.PAUSED;
         } else if (!row.connected()) {
             return State.DISCONNECTED;
         } else if (report.silenceMillis() > 0) {

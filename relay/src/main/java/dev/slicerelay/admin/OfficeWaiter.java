@@ -1,8 +1,10 @@
 package dev.slicerelay.admin;
 
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -44,9 +46,15 @@ public final class OfficeWaiter {
      *
      * @param pending the awaited offices that have not applied {@code horizon}
      * @param skipped the offices that are not awaited because they are not connected
+     * @param paused the pending offices that are paused
      */
     public record Outcome(
-            boolean complete, long horizon, List<String> applied, List<String> pending, List<String> skipped) {}
+            boolean complete,
+            long horizon,
+            List<String> applied,
+            List<String> pending,
+            List<String> skipped,
+            List<String> paused) {}
 
     private OfficeWaiter(Source source, Position target, List<String> officeIds) {
         this.source = source;
@@ -75,7 +83,9 @@ public final class OfficeWaiter {
                         || elapsed.minus(lastIncomplete).compareTo(EXCEPTION_LIST_TIMEOUT) > 0;
             } else {
                 lastIncomplete = elapsed;
-                finished = outcome.pending().isEmpty() && waiter.hasConnectionTimedOut();
+                finished = outcome.pending().isEmpty()
+                        ? waiter.hasConnectionTimedOut()
+                        : outcome.pending().equals(outcome.paused());
             }
             if (finished || elapsed.compareTo(timeout) >= 0) {
                 return outcome;
@@ -109,9 +119,11 @@ public final class OfficeWaiter {
     private Outcome readOutcome() throws SQLException {
         List<PublishedState.OfficeRow> offices;
         List<PublishedState.RelayRow> relays;
+        DeliveryPolicy policy;
         try (Connection connection = source.getConnection()) {
             offices = PublishedState.readOffices(connection);
             relays = PublishedState.readRelays(connection);
+            policy = PauseStore.readPolicy(connection);
         }
         if (relays.stream().anyMatch(PublishedState.RelayRow::up)
                 && relays.stream()
@@ -134,6 +146,7 @@ public final class OfficeWaiter {
                     (isReconnecting(office) ? reconnecting : skipped).add(office.id());
                 }
             } else if (!office.duplicated()
+                    && !policy.getPause(office.id()).paused()
                     && report.current().horizon() >= target.horizon()
                     && history.containsPosition(report.current())) {
                 applied.add(office.id());
@@ -144,6 +157,11 @@ public final class OfficeWaiter {
                         awaitedIds.stream().filter(id -> !applied.contains(id)), reconnecting.stream())
                 .toList();
         return new Outcome(
-                pending.isEmpty() && !applied.isEmpty(), target.horizon(), List.copyOf(applied), pending, skipped);
+                pending.isEmpty() && !applied.isEmpty(),
+                target.horizon(),
+                List.copyOf(applied),
+                pending,
+                skipped,
+                pending.stream().filter(id -> policy.getPause(id).paused()).toList());
     }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables by the table's name in the rules file
  * @param labels the enum labels that each predicate names, by the index of its rule
  * @param deliveredTables what offices receive
+ * @param maxRemovalPercents by table id
  */
 record Bindings(
         int version,
@@ -38,7 +39,8 @@ record Bindings(
         List<Reference> references,
         Map<String, BoundTable> tables,
         Map<Integer, List<BoundLabel>> labels,
-        List<DeliveredTable> deliveredTables) {
+        List<DeliveredTable> deliveredTables,
+        Map<Long, Double> maxRemovalPercents) {
     private static final int VERSION = 2;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -53,7 +55,8 @@ record Bindings(
                 new ArrayList<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
-                new ArrayList<>());
+                new ArrayList<>(),
+                new TreeMap<>());
     }
 
     static Bindings parseJson(@Nullable String json) {

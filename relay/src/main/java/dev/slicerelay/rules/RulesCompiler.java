@@ -114,11 +114,12 @@ public final class RulesCompiler {
                 replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
         signatures.add("offices " + officesTable + " " + replicated);
         Definition definition = new Definition(computeId(schema), schema, officesTable, replicated, rules);
-        recordSchema(schema);
         definition
                 .getOfficeSchema()
                 .tables()
                 .forEach(table -> current.deliveredTables().add(DeliveredTable.fromTable(table)));
+        file.getRemovalLimits().forEach(limit -> limit.bindTable(resolver, current));
+        recordSchema(schema);
         return new Compilation(
                 definition,
                 current.formatJson(),

@@ -22,12 +22,19 @@ public final class RulesFile {
     private final Name officesTable;
     private final List<RuleEntry> entries;
     private final List<Exclusion> exclusions;
+    private final List<RemovalLimit> removalLimits;
 
-    RulesFile(String text, Name officesTable, List<RuleEntry> entries, List<Exclusion> exclusions) {
+    RulesFile(
+            String text,
+            Name officesTable,
+            List<RuleEntry> entries,
+            List<Exclusion> exclusions,
+            List<RemovalLimit> removalLimits) {
         this.text = text;
         this.officesTable = officesTable;
         this.entries = entries;
         this.exclusions = exclusions;
+        this.removalLimits = removalLimits;
     }
 
     /** Parses {@code text}, or throws a {@link ConfigurationException} with the line and the cause. */
@@ -67,6 +74,10 @@ public final class RulesFile {
 
     List<Exclusion> getExclusions() {
         return exclusions;
+    }
+
+    List<RemovalLimit> getRemovalLimits() {
+        return removalLimits;
     }
 
     enum SelectorKind {

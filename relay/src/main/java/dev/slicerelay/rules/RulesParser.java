@@ -37,6 +37,8 @@ final class RulesParser {
             Stream.of(SelectorKind.values()).map(SelectorKind::getKey).toList();
     private static final List<String> EXCLUSION_KEYS =
             Stream.of(ExclusionKind.values()).map(ExclusionKind::getKey).toList();
+    private static final List<String> TABLE_KEYS =
+            Stream.concat(EXCLUSION_KEYS.stream(), Stream.of(RemovalLimit.KEY)).toList();
     private static final List<String> RULE_KEYS = Stream.concat(
                     Stream.of("table", "via", "where"), SELECTOR_KEYS.stream())
             .toList();
@@ -54,7 +56,12 @@ final class RulesParser {
         List<RuleEntry> entries =
                 sequence.getValue().stream().map(RulesParser::readEntry).toList();
         Node tables = fields.get("tables");
-        return new RulesFile(text, offices, entries, tables == null ? List.of() : readExclusions(tables));
+        List<Exclusion> exclusions = new ArrayList<>();
+        List<RemovalLimit> limits = new ArrayList<>();
+        if (tables != null) {
+            readMapping(tables, "\"tables\"").forEach((table, node) -> readTableEntry(table, node, exclusions, limits));
+        }
+        return new RulesFile(text, offices, entries, exclusions, limits);
     }
 
     private static Node composeDocument(String text) {
@@ -116,15 +123,19 @@ final class RulesParser {
                 where == null ? null : new Where(readScalar(where, "where"), getLine(where)));
     }
 
-    private static List<Exclusion> readExclusions(Node tables) {
-        List<Exclusion> exclusions = new ArrayList<>();
-        readMapping(tables, "\"tables\"").forEach((table, node) -> exclusions.add(readExclusion(table, node)));
-        return exclusions;
+    private static void readTableEntry(Name table, Node node, List<Exclusion> exclusions, List<RemovalLimit> limits) {
+        String description = "the entry of table " + table.text();
+        Map<String, Node> fields = readFields(node, description, TABLE_KEYS);
+        Node limit = fields.remove(RemovalLimit.KEY);
+        if (limit != null) {
+            limits.add(new RemovalLimit(table, readName(limit, RemovalLimit.KEY)));
+        }
+        if (limit == null || !fields.isEmpty()) {
+            exclusions.add(readExclusion(table, node, description, fields));
+        }
     }
 
-    private static Exclusion readExclusion(Name table, Node node) {
-        String description = "the entry of table " + table.text();
-        Map<String, Node> fields = readFields(node, description, EXCLUSION_KEYS);
+    private static Exclusion readExclusion(Name table, Node node, String description, Map<String, Node> fields) {
         ExclusionKind kind = ExclusionKind.values()[findOnlyKey(node, description, fields, EXCLUSION_KEYS)];
         Node value = requireField(node, fields, kind.getKey());
         if (kind == ExclusionKind.EXCLUDE) {

@@ -7,7 +7,7 @@ CREATE OR REPLACE FUNCTION slicerelay.get_origin() RETURNS text LANGUAGE sql AS 
     FROM pg_control_system(), pg_database WHERE datname = current_database()
 $$;
 
--- Changes with every write to a catalog row that describes the given objects, with the rules, and with each run of the
+-- Changes with every write to a catalog row that describes the given objects, with the rules and pauses, and with each run of the
 -- server. VACUUM and ANALYZE update pg_class in place, which keeps xmin. STABLE makes it use the caller's snapshot.
 -- It also changes when a relation takes one of vacant_names, or the schema of such a relation is renamed.
 CREATE OR REPLACE FUNCTION slicerelay.compute_checksum(relations oid[], types oid[], vacant_names name[])
@@ -32,7 +32,7 @@ BEGIN
             UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgname >= 'slicerelay'
             UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (types)
             UNION ALL (SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY enumtypid, enumsortorder)
-        ), hash_record_extended(ROW(rules_revision, tableoid, pg_postmaster_start_time(),
+        ), hash_record_extended(ROW(rules_revision, pause_revision, tableoid, pg_postmaster_start_time(),
             (SELECT oid FROM pg_database WHERE datname = current_database())), 0))
         FROM slicerelay.installation WHERE singleton
     );

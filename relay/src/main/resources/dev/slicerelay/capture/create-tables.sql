@@ -12,6 +12,17 @@ CREATE TABLE IF NOT EXISTS slicerelay.installation (
 ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS previous_rules text;
 INSERT INTO slicerelay.installation (format_version) VALUES (0) ON CONFLICT DO NOTHING;
 
+-- See DeliveryPolicy and PauseStore. A row of office_pause overrides all_paused.
+ALTER TABLE slicerelay.installation
+    ADD COLUMN IF NOT EXISTS all_paused boolean NOT NULL DEFAULT false,
+    ADD COLUMN IF NOT EXISTS pause_revision bigint NOT NULL DEFAULT 0;
+CREATE TABLE IF NOT EXISTS slicerelay.office_pause (
+    office_id text PRIMARY KEY,
+    paused boolean NOT NULL,
+    exempt_horizon bigint NOT NULL DEFAULT -1,
+    removal text NOT NULL DEFAULT ''
+);
+
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE IF NOT EXISTS slicerelay.epoch (
     id bigint PRIMARY KEY DEFAULT uuid_hash_extended(gen_random_uuid(), 0),

@@ -40,6 +40,7 @@ export function getOfficeSeverity(office) {
 /** Returns the office's error, silence or transfer progress, or an empty string. */
 export function describeActivity(office) {
   if (office.state === 'duplicated') return 'Several processes use this office id.';
+  if (office.state === 'paused' && office.pauseReason) return office.pauseReason;
   if (office.error) return office.running ? office.error : `Last error: ${office.error}`;
   if (office.silenceMillis > 0) return `Silent for ${formatMillis(office.silenceMillis)}`;
   if (office.expectedRowCount > 0 && office.state !== 'live') {

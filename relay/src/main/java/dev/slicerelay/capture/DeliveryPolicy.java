@@ -1,0 +1,40 @@
+package dev.slicerelay.capture;
+
+import java.util.Map;
+
+/**
+ * Which offices are paused, and which removals pause an office.
+ *
+ * @param allPaused applies to the offices without an entry in {@code offices}
+ * @param maxRemovalPercents the {@code max_removal_percent} of each table that has one, by table id
+ */
+public record DeliveryPolicy(
+        boolean allPaused, Map<String, OfficePause> offices, Map<Long, Double> maxRemovalPercents) {
+    public static final DeliveryPolicy UNRESTRICTED = new DeliveryPolicy(false, Map.of(), Map.of());
+
+    /** The {@link OfficePause#exemptHorizon} of an office that no removal has paused. */
+    static final long NO_HORIZON = -1;
+
+    /**
+     * One office's pause.
+     *
+     * @param exemptHorizon the office's position when a removal last paused it. A delivery from there is not limited again.
+     * @param removal describes the removal that caused the pause, or is empty
+     */
+    public record OfficePause(boolean paused, long exemptHorizon, String removal) {
+        /** Returns the cause of the pause and how to end it, or an empty string if there is none. */
+        public String describePause() {
+            if (!paused) {
+                return "";
+            }
+            return removal.isEmpty()
+                    ? "paused until 'slicerelay resume'"
+                    : removal + "; 'slicerelay resume' permits it";
+        }
+    }
+
+    public OfficePause getPause(String officeId) {
+        OfficePause pause = offices.get(officeId);
+        return pause == null ? new OfficePause(allPaused, NO_HORIZON, "") : pause;
+    }
+}

@@ -1,0 +1,70 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
+import dev.slicerelay.rules.RemovalLimit;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and changes the {@link DeliveryPolicy} in the source.
+ *
+ * <p>Each change alters the catalog's checksum, so every horizon that includes a later commit has a new {@link CatalogState}.
+ * A relay reads the policy before it applies the first horizon of a state. No relay can therefore deliver a commit that
+ * follows a pause, and the command need not reach any relay.
+ */
+public final class PauseStore {
+    private PauseStore() {}
+
+    /** The row with a null {@code officeId} has the installation's values. */
+    private record PolicyRow(
+            @Nullable String officeId,
+            OfficePause pause,
+            @Nullable String bindings) {}
+
+    public static DeliveryPolicy readPolicy(Connection connection) throws SQLException {
+        List<PolicyRow> rows = Sql.queryRows(
+                connection,
+                Sql.getResource(PauseStore.class, "read-delivery-policy.sql"),
+                row -> new PolicyRow(
+                        row.getString(1),
+                        new OfficePause(row.getBoolean(2), row.getLong(3), row.getString(4)),
+                        row.getString(5)));
+        return new DeliveryPolicy(
+                rows.getFirst().pause().paused(),
+                rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
+                RemovalLimit.readPercents(rows.getFirst().bindings()));
+    }
+
+    public static void setPaused(Source source, List<String> officeIds, boolean paused) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            changePolicy(connection, "pause-offices.sql", paused, officeIds.toArray(String[]::new));
+        }
+    }
+
+    /** Pauses or resumes every office, including those that are created later. */
+    public static void setAllPaused(Source source, boolean paused) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            changePolicy(connection, "pause-all-offices.sql", paused, paused);
+        }
+    }
+
+    /** Pauses an office at {@code horizon} because of {@code removal}, unless that has happened before. */
+    public static void pauseForRemoval(Connection connection, String officeId, long horizon, String removal)
+            throws SQLException {
+        changePolicy(connection, "pause-for-removal.sql", officeId, horizon, removal);
+    }
+
+    /** The statements form one transaction, and the first one serializes the callers. */
+    private static void changePolicy(Connection connection, String resource, Object... parameters) throws SQLException {
+        Sql.executeUpdate(
+                connection,
+                Sql.getResource(PauseStore.class, "advance-pause-revision.sql")
+                        + Sql.getResource(PauseStore.class, resource),
+                parameters);
+    }
+}

@@ -1,0 +1,1 @@
+UPDATE slicerelay.installation SET pause_revision = pause_revision + 1;

@@ -1,0 +1,2 @@
+UPDATE slicerelay.installation SET all_paused = ?;
+UPDATE slicerelay.office_pause SET paused = NOT paused, removal = '' WHERE paused <> ?
