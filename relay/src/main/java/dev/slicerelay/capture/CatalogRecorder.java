@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the first horizon after a change of the catalog, the rules or the server's run.
@@ -39,13 +40,13 @@ final class CatalogRecorder {
 
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
     private static boolean appendState(Connection snapshot, Triggers triggers) throws SQLException {
-        Installation.StoredRules rules = Installation.readRules(snapshot);
+        Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {
             return true;
         }
-        Compilation compilation = rules.compileRules(snapshot);
-        long[] tableIds = compilation.getRelationIds();
+        Compilations compilations = Compilations.compileRules(snapshot);
+        long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds);
         if (!uncapturedTables.isEmpty()) {
             snapshot.rollback();
@@ -53,6 +54,34 @@ final class CatalogRecorder {
             return false;
         }
         Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
+        Compilation pending = compilations.pending();
+        CatalogState state = readState(
+                snapshot,
+                compilations.active(),
+                previous,
+                pending == null ? null : readState(snapshot, pending, previous, null));
+        List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
+        Sql.executeUpdate(
+                snapshot,
+                APPEND_STATE,
+                tableIds,
+                compilations.listVacantNames(),
+                state.formatJson(),
+                compilations.getTarget().bindings(),
+                compilations.activeRules(),
+                compilations.active().bindings(),
+                pending == null ? null : pending.definition().id());
+        triggers.dropTriggersUnlessLocked(unreachedTables);
+        triggers.normalizeTriggers();
+        return true;
+    }
+
+    private static CatalogState readState(
+            Connection snapshot,
+            Compilation compilation,
+            Optional<CatalogState> previous,
+            @Nullable CatalogState pending)
+            throws SQLException {
         List<TableFingerprint> tables = new ArrayList<>();
         for (TableIdentity identity : compilation.identities()) {
             tables.add(TableFingerprint.readFingerprint(
@@ -61,17 +90,10 @@ final class CatalogRecorder {
                     previous.flatMap(state -> state.findTable(identity.relationId()))
                             .orElse(null)));
         }
-        List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
-        CatalogState state = new CatalogState(compilation.definition().id(), tables, compilation.tablesAwaitingInit());
-        Sql.executeUpdate(
-                snapshot,
-                APPEND_STATE,
-                tableIds,
-                compilation.vacantNames().toArray(String[]::new),
-                state.formatJson(),
-                compilation.bindings());
-        triggers.dropTriggersUnlessLocked(unreachedTables);
-        triggers.normalizeTriggers();
-        return true;
+        return new CatalogState(
+                compilation.definition().id(),
+                tables,
+                pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
+                pending);
     }
 }

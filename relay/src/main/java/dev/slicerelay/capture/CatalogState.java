@@ -11,13 +11,19 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog says about the captured tables during a run of horizons. Stored in the source as JSON.
  *
  * @param tables in the order of the definition's schema
+ * @param pending the same facts for the pending definition
  */
-record CatalogState(long definitionId, List<TableFingerprint> tables, List<String> tablesAwaitingInit) {
+record CatalogState(
+        long definitionId,
+        List<TableFingerprint> tables,
+        List<String> tablesAwaitingInit,
+        @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     CatalogState {
@@ -54,7 +60,17 @@ record CatalogState(long definitionId, List<TableFingerprint> tables, List<Strin
     }
 
     Optional<TableFingerprint> findTable(long tableId) {
-        return tables.stream().filter(table -> table.id() == tableId).findFirst();
+        return tables.stream()
+                .filter(table -> table.id() == tableId)
+                .findFirst()
+                .or(() -> pending == null ? Optional.empty() : pending.findTable(tableId));
+    }
+
+    /** Returns this state or its pending one, whichever describes {@code id}. */
+    Optional<CatalogState> selectDefinition(long id) {
+        return id == definitionId
+                ? Optional.of(this)
+                : Optional.ofNullable(pending).filter(state -> state.definitionId == id);
     }
 
     /** Returns whether the journal explains every row change between {@code earlier} and this state. */

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -11,24 +12,36 @@ import java.util.List;
  * a key decides. Horizons are committed one by one, empty ones included, except across a table copy. A batch that is
  * interrupted, by a lost connection or by an exception from the receiver, is followed by a rebuild.
  */
-public interface ChangeSink {
+public interface ChangeSink extends RowSink {
     /** Discards all state, an uncommitted batch included. {@link #loadRows} calls and one commit follow. */
     void beginRebuild(Definition definition);
 
     /** Adds rows with distinct keys during a rebuild. Unlike the other methods, several threads call it at once. */
     void loadRows(int table, List<byte[]> images);
 
+    /** Returns false if only a rebuild can lead to {@code next}. */
+    boolean canPrepare(Definition next);
+
+    /** Returns false if {@code next} has no table to load, and {@link #changeDefinition} alone is fast. */
+    boolean needsPreparation(Definition next);
+
     /**
-     * Starts a batch under another definition with {@link Definition#hasSameGraph the same graph}. The batch replaces each
-     * table whose layout differs.
+     * Starts to prepare {@code next}, and returns its tables that {@link #loadPendingRows} must fill. Like the other calls of a
+     * preparation, it occurs between batches and changes nothing that offices see.
      */
+    BitSet prepareDefinition(Definition next);
+
+    /** Adds rows with distinct keys to a table of the prepared definition. */
+    void loadPendingRows(int table, List<byte[]> images);
+
+    /** Does one short step after the load, and returns the completed fraction, which is 1 at the end. */
+    double advancePreparation();
+
+    /** Discards the preparation, if there is one. */
+    void abandonPreparation();
+
+    /** Starts a batch under {@code definition}, whose table indexes later calls use. It has been prepared if it needs that. */
     void changeDefinition(Definition definition);
-
-    /** Inserts or replaces a row. An image equal to the stored one has no effect. */
-    void upsertRow(int table, byte[] image);
-
-    /** Deletes a row, if it exists. */
-    void deleteRow(int table, byte[] key);
 
     /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
     void replaceTable(int table);
@@ -40,7 +53,7 @@ public interface ChangeSink {
 
     /**
      * States that the last committed batch includes every transaction that committed before {@code asOfNanos}, a
-     * {@link System#nanoTime} value. Called after every poll that finds so, on an idle source too.
+     * value of the feed's clock. Called after every poll that finds so, on an idle source too.
      *
      * @param history valid at or after {@code asOfNanos}
      */

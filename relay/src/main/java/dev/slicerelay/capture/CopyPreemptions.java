@@ -7,16 +7,16 @@ import java.time.Duration;
 
 /**
  * Decides how long DDL may wait for a feed's table copy. The limit doubles with each preempted copy of one definition,
- * so that frequent DDL cannot prevent every copy from completing. Owned by the capture thread.
+ * so that frequent DDL cannot prevent every copy from completing. Not thread-safe.
  */
 final class CopyPreemptions {
     private final RetryLimit retryLimit;
-    private final JournalLease lease;
+    private final Runnable copyListener;
     private long definitionId;
     private Duration waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
 
-    CopyPreemptions(RetryLimit retryLimit, JournalLease lease) {
-        this.lease = lease;
+    CopyPreemptions(RetryLimit retryLimit, Runnable copyListener) {
+        this.copyListener = copyListener;
         this.retryLimit = retryLimit;
     }
 
@@ -28,7 +28,7 @@ final class CopyPreemptions {
                     definitionId = pinned.getDefinition().id();
                     waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;
                 }
-                lease.beginCopy();
+                copyListener.run();
                 return copy.readHorizon(pinned);
             });
             waitLimit = LockWatchdog.DEFAULT_WAIT_LIMIT;

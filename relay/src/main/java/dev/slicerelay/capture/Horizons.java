@@ -18,35 +18,6 @@ public final class Horizons {
 
     private Horizons() {}
 
-    enum Outcome {
-        /** The latest horizon already has every committed record. */
-        CURRENT,
-        APPENDED,
-        /** Another caller has just appended a horizon or is about to. */
-        DEFERRED,
-        /** The next horizon must come from {@link CatalogRecorder}. */
-        CATALOG_CHANGED
-    }
-
-    /**
-     * The result of one poll.
-     *
-     * @param visibleHorizon the latest horizon in the poll's {@code snapshot}
-     * @param latestHorizon the latest horizon that is known to exist after the poll
-     */
-    record Poll(
-            Outcome outcome,
-            long visibleHorizon,
-            long latestHorizon,
-            long epoch,
-            long acceptedMicros,
-            String snapshot) {
-        /** Returns whether {@code latestHorizon} includes every transaction that committed before the poll. */
-        boolean isCovered() {
-            return outcome == Outcome.CURRENT || outcome == Outcome.APPENDED;
-        }
-    }
-
     /** A snapshot that may become the horizon after {@code previousHorizon}. */
     record Candidate(long previousHorizon, long catalogStateId, String snapshot) {}
 
@@ -73,13 +44,13 @@ public final class Horizons {
 
     static Poll readPoll(StatementPipeline pipeline) throws SQLException {
         List<Poll> polls = pipeline.readRows(row -> new Poll(
-                Outcome.valueOf(row.getString(1)),
+                Poll.Outcome.valueOf(row.getString(1)),
                 row.getLong(2),
                 row.getLong(3),
                 row.getLong(4),
                 row.getLong(5),
                 row.getString(6)));
-        return polls.isEmpty() ? new Poll(Outcome.CATALOG_CHANGED, 0, 0, 0, 0, "") : polls.getFirst();
+        return polls.isEmpty() ? new Poll(Poll.Outcome.CATALOG_CHANGED, 0, 0, 0, 0, "") : polls.getFirst();
     }
 
     /** Returns the snapshot of {@code connection}, unless its catalog differs from that of the latest horizon. */

@@ -30,7 +30,13 @@ public final class Installation {
         }
     }
 
-    /** Compiles the installed rules against the current catalog. */
+    public static Definitions readDefinitions(Source source) throws SQLException {
+        try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
+            return Compilations.compileRules(connection).getDefinitions();
+        }
+    }
+
+    /** Compiles the rules of the last init against the current catalog. The result may still be pending. */
     public static Definition readDefinition(Source source) throws SQLException {
         try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
             return readRules(connection).compileRules(connection).definition();

@@ -26,7 +26,7 @@ public final class Installer {
     }
 
     /**
-     * Installs or replaces the rules, which take effect at one horizon. Invalid rules change nothing.
+     * Installs or replaces the rules, which take effect at one horizon, once relays have prepared them. Invalid rules change nothing.
      *
      * @param extraScripts the scripts of other packages, as {@link SourceSchema} describes them
      */
@@ -58,10 +58,20 @@ public final class Installer {
                     compilation.bindings(),
                     compilation.definition().id());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
+            if (Activation.activateWithoutRelays(connection)) {
+                CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
+            }
             SourceSchema.disableRetiredFunctions(connection, LOCK_RETRY_TIMEOUT);
-            triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, tableIds));
+            triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, readNeededTableIds()));
             triggers.normalizeTriggers();
             return compilation.definition();
+        }
+    }
+
+    /** The active definition keeps its triggers while another is pending. */
+    private long[] readNeededTableIds() throws SQLException {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
+            return Compilations.compileRules(snapshot).listRelationIds();
         }
     }
 

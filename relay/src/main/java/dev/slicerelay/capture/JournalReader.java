@@ -39,13 +39,6 @@ final class JournalReader {
         void acceptBatch(JournalBatch batch) throws SQLException, IOException;
     }
 
-    /** The journal has lost records that the reader has not read, or belongs to another history. */
-    static final class JournalGapException extends SQLException {
-        JournalGapException(Position position) {
-            super("the source's journal does not continue from horizon " + position.horizon());
-        }
-    }
-
     /** Consecutive batches that one check has shown to be complete. */
     private record Group(int batchCount, long byteCount) {}
 

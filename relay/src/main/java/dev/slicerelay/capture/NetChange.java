@@ -116,7 +116,7 @@ final class NetChange implements Closeable {
     }
 
     /** Makes at most one call to {@code sink} for each key, and none for {@code skippedTables}. */
-    void emitChanges(ChangeSink sink, BitSet skippedTables) throws IOException {
+    void emitChanges(RowSink sink, BitSet skippedTables) throws IOException {
         reduceCounts();
         for (TableBytes image : upsertedImages) {
             if (!skippedTables.get(image.table)) {
@@ -132,7 +132,7 @@ final class NetChange implements Closeable {
     }
 
     /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
-    private void emitPartitions(ChangeSink sink, BitSet skippedTables) throws IOException {
+    private void emitPartitions(RowSink sink, BitSet skippedTables) throws IOException {
         Queue<PendingPartition> pending = new ArrayDeque<>();
         try {
             for (SpillFile partition : partitions) {
@@ -162,7 +162,7 @@ final class NetChange implements Closeable {
         }
     }
 
-    private static void emitPartition(PendingPartition partition, ChangeSink sink, BitSet skippedTables)
+    private static void emitPartition(PendingPartition partition, RowSink sink, BitSet skippedTables)
             throws IOException {
         try (NetChange reduced = partition.reduced().join()) {
             reduced.emitChanges(sink, skippedTables);

@@ -28,8 +28,9 @@ public final class PinnedHorizon {
     private final LockWatchdog watchdog;
     private final Horizon horizon;
 
-    private final CatalogState state;
-    private final Definition definition;
+    private final Definitions definitions;
+    private CatalogState state;
+    private Definition definition;
     private String lockStatement;
 
     private PinnedHorizon(Connection connection, LockWatchdog watchdog, Horizon horizon, String lockStatement)
@@ -39,7 +40,8 @@ public final class PinnedHorizon {
         this.horizon = horizon;
         this.lockStatement = lockStatement;
         state = CatalogState.findState(connection, horizon.catalogStateId()).orElseThrow();
-        definition = Installation.readRules(connection).compileRules(connection).definition();
+        definitions = Compilations.compileRules(connection).getDefinitions();
+        definition = definitions.active();
         if (definition.id() != state.definitionId()) {
             throw new ConfigurationException("another release of slicerelay compiled the installed rules differently;"
                     + " use one release for all relays, and run its init command");
@@ -138,6 +140,13 @@ public final class PinnedHorizon {
     public void streamRows(int table, Function<Column, String> valueOf, String fromClause, Consumer<byte[]> images)
             throws SQLException {
         RowStream.streamRows(connection, definition.schema(), table, valueOf, fromClause, images);
+    }
+
+    /** Makes later calls refer to {@code definitionId}, or throws a conflict unless that is the active or the pending one. */
+    void selectDefinition(long definitionId) throws SQLException {
+        state = state.selectDefinition(definitionId)
+                .orElseThrow(() -> Retries.createConflict("the rules or the schema changed again"));
+        definition = definitions.findDefinition(definitionId).orElseThrow();
     }
 
     Horizon getHorizon() {

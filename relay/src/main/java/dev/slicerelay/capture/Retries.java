@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Repeats work on the source that lost a race or timed out on a lock. */
-final class Retries {
+public final class Retries {
     /** Serialization failure, deadlock, lock timeout and duplicate key. */
     private static final Set<String> CONTENTION_STATES = Set.of("40001", "40P01", "55P03", "23505");
 
@@ -51,11 +51,11 @@ final class Retries {
     }
 
     /** Returns true if a concurrent transaction has committed first, so that a retry waits for nothing. */
-    static boolean isLostRace(SQLException error) {
+    public static boolean isLostRace(SQLException error) {
         return LOST_RACE_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
-    static boolean isLockUnavailable(SQLException error) {
+    public static boolean isLockUnavailable(SQLException error) {
         return "55P03".equals(error.getSQLState());
     }
 

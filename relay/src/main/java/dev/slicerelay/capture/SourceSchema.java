@@ -27,6 +27,7 @@ final class SourceSchema {
     private static final String DUPLICATE_SCHEMA = "42P06";
     private static final List<String> SCRIPT_NAMES = List.of(
             "create-tables.sql",
+            "create-activation.sql",
             "create-segment-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",

@@ -18,6 +18,8 @@ final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
     private final Runnable cancellationCheck;
     private final List<Block> blocks = new ArrayList<>();
 
+    private int emittedBlockCount;
+
     private record Block(int table, SpillBuffer.Handle images) {}
 
     StagedRows(Path spillDirectory, Runnable cancellationCheck) {
@@ -35,12 +37,22 @@ final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
         }
     }
 
-    void emitRows(ChangeSink sink) {
-        for (Block block : blocks) {
+    void emitRows(RowSink sink) {
+        while (emitBlock((table, images) -> images.forEach(image -> sink.upsertRow(table, image))) > 0) {
             cancellationCheck.run();
-            ByteReader input = new ByteReader(storage.readBytes(block.images()));
-            input.readList(input::readBytes).forEach(image -> sink.upsertRow(block.table(), image));
         }
+    }
+
+    /** Passes on the next block. Returns its row count, or 0 at the end. */
+    int emitBlock(TableCopier.BlockConsumer consumer) {
+        if (emittedBlockCount == blocks.size()) {
+            return 0;
+        }
+        Block block = blocks.get(emittedBlockCount++);
+        ByteReader input = new ByteReader(storage.readBytes(block.images()));
+        List<byte[]> images = input.readList(input::readBytes);
+        consumer.acceptRows(block.table(), images);
+        return images.size();
     }
 
     @Override

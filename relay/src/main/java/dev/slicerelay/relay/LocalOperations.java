@@ -13,6 +13,7 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;

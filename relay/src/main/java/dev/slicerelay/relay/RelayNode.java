@@ -3,16 +3,18 @@ package dev.slicerelay.relay;
 import dev.slicerelay.admin.CommandHandler;
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.admin.StatePublisher;
-import dev.slicerelay.capture.ChangeFeed;
 import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.PostgresFeedSource;
 import dev.slicerelay.console.ConsoleServer;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.delivery.DeliveryRuntime;
 import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.model.ConfigurationException;
-import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.replica.ChangeFeed;
+import dev.slicerelay.replica.FeedThread;
+import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.security.Authenticator;
 import dev.slicerelay.source.EndpointWatcher;
@@ -96,13 +98,14 @@ public final class RelayNode implements AutoCloseable {
                 Collections.min(List.of(
                         MAX_CHECKPOINT_INTERVAL, options.journalRetention().dividedBy(4)))));
         resources.add(replica::writeCheckpoint);
-        ChangeFeed feed = addResource(new ChangeFeed(
+        FeedThread feedThread = addResource(new FeedThread(
                 source,
                 replica,
-                new ChangeFeed.Options(
+                new PostgresFeedSource.Options(
                         advertised.toString(),
                         options.journalRetention(),
                         options.dataDirectory().resolve(SPILL_DIRECTORY))));
+        ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
         RelayOperations operations = new LocalOperations(source, replica, hub, feed::requestRebuild);
         addResource(RelayServer.start(options.listen(), authenticator, hub, new CommandHandler(operations)));
@@ -112,23 +115,24 @@ public final class RelayNode implements AutoCloseable {
             LOG.info("The console is at http://{}/", options.http());
         }
         addResource(EndpointWatcher.start(source));
-        startFeed(source, replica, feed);
+        openCheckpoint(source, replica, feed);
+        feedThread.start();
         publisher.start(operations);
         resources.add(publisher::beginShutdown);
         LOG.info("Listening on {}, advertised as {}", options.listen(), advertised);
     }
 
-    private static void startFeed(Source source, Replica replica, ChangeFeed feed) {
+    private static void openCheckpoint(Source source, Replica replica, ChangeFeed feed) {
         Definition definition;
         try {
-            definition = Installation.readDefinition(source);
+            definition = Installation.readDefinitions(source).active();
         } catch (SQLException | ConfigurationException e) {
             // The feed retries, and reports the cause to `status`.
             LOG.info("Starting without a checkpoint: {}", e.getMessage());
-            feed.start(Position.NONE, 0);
+
             return;
         }
-        feed.start(replica.openCheckpoint(definition), definition.id());
+        feed.resumeFrom(replica.openCheckpoint(definition), definition);
     }
 
     private static Authenticator startAuthenticator(RelayOptions options, Source source)

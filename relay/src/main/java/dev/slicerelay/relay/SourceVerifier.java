@@ -6,6 +6,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.SliceView;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.SliceQuery;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;

@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * The result of compiling a rules file.
@@ -9,13 +10,22 @@ import java.util.List;
  * @param identities the source's relation and attributes for each table of the definition's schema
  * @param vacantNames the unqualified names by which another table could replace one of these bindings
  * @param tablesAwaitingInit the referenced tables that offices do not receive until init has reached them
+ * @param excludedTableIds the tables that the rules file excludes
  */
 public record Compilation(
         Definition definition,
         String bindings,
         List<TableIdentity> identities,
         List<String> vacantNames,
-        List<String> tablesAwaitingInit) {
+        List<String> tablesAwaitingInit,
+        Set<Long> excludedTableIds) {
+    /** Returns whether this compilation follows the same foreign keys as the one that gave {@code otherBindings}. */
+    public boolean hasReferencesOf(String otherBindings) {
+        return Bindings.parseJson(bindings)
+                .references()
+                .equals(Bindings.parseJson(otherBindings).references());
+    }
+
     /** Returns the object id of each table of the definition's schema. */
     public long[] getRelationIds() {
         return identities.stream().mapToLong(TableIdentity::relationId).toArray();

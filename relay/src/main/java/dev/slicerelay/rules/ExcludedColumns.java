@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The tables and columns that must never reach an office, each with the line of the rules file that excludes it. */
@@ -23,6 +24,10 @@ final class ExcludedColumns {
 
     boolean containsColumn(SourceTable table, int columnId) {
         return origins.containsKey(new ColumnId(table.id(), columnId));
+    }
+
+    Set<Long> getTableIds() {
+        return Set.copyOf(tableLines.keySet());
     }
 
     boolean containsTable(long tableId) {

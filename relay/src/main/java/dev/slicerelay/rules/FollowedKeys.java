@@ -2,9 +2,12 @@ package dev.slicerelay.rules;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.SourceTable.Reference;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Decides which foreign keys bring their parents to offices. */
 final class FollowedKeys {
@@ -24,6 +27,31 @@ final class FollowedKeys {
     /** Returns the catalog without the foreign keys that are not followed. */
     Catalog filterCatalog() {
         return catalog.filterReferences(key -> isIncluded(key) && isApproved.test(key.parentId()));
+    }
+
+    /** Returns the catalog with {@code keys} as its foreign keys. One that was dropped stays as long as it can be evaluated. */
+    Catalog retainKeys(List<Reference> keys) {
+        Map<Long, List<Reference>> keysByChild = keys.stream()
+                .filter(key -> hasColumns(key) && isIncluded(key))
+                .collect(Collectors.groupingBy(Reference::childId));
+        Map<Long, SourceTable> tables = new LinkedHashMap<>(catalog.tables());
+        tables.replaceAll((id, table) -> table.withReferences(keysByChild.getOrDefault(id, List.of())));
+        return new Catalog(catalog.id(), tables);
+    }
+
+    /** Returns whether the child has the columns of {@code key}, and the parent has a unique key on the referenced ones. */
+    private boolean hasColumns(Reference key) {
+        SourceTable child = catalog.tables().get(key.childId());
+        SourceTable parent = catalog.tables().get(key.parentId());
+        return child != null
+                && parent != null
+                && key.childColumnIds().stream()
+                        .allMatch(id -> child.findColumn(id).isPresent())
+                && parent.indexes().stream()
+                        .anyMatch(
+                                index -> index.unique() && key.parentColumnIds().containsAll(index.columnIds()))
+                && key.parentColumnIds().stream()
+                        .allMatch(id -> parent.findColumn(id).isPresent());
     }
 
     /** Returns the names of the tables that {@code tableIds} reference, and that are neither approved nor excluded. */

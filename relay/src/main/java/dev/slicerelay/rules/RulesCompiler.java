@@ -51,7 +51,12 @@ public final class RulesCompiler {
     /** What determines the slices besides the schema. Sorted, so that the order of the rules does not matter. */
     private final Set<String> signatures = new TreeSet<>();
 
-    private RulesCompiler(Connection connection, RulesFile file, @Nullable String bindings, boolean followsBindings)
+    private RulesCompiler(
+            Connection connection,
+            RulesFile file,
+            @Nullable String bindings,
+            boolean followsBindings,
+            boolean retainsKeys)
             throws SQLException {
         this.connection = connection;
         this.file = file;
@@ -82,7 +87,7 @@ public final class RulesCompiler {
         if (followsBindings) {
             followedKeys.requireCounterparts(previous.references());
         }
-        Catalog catalog = followedKeys.filterCatalog();
+        Catalog catalog = retainsKeys ? followedKeys.retainKeys(previous.references()) : followedKeys.filterCatalog();
         TableValidator validator = new TableValidator(catalog, excluded, ruleLines, current.moneyFractionDigits());
         builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator, current.moneyFractionDigits());
         exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0);
@@ -91,7 +96,13 @@ public final class RulesCompiler {
 
     /** Compiles installed rules. Names follow the {@link Identities} in {@code bindings}. */
     public static Compilation compile(Connection connection, RulesFile file, String bindings) throws SQLException {
-        return new RulesCompiler(connection, file, bindings, true).compileFile();
+        return new RulesCompiler(connection, file, bindings, true, false).compileFile();
+    }
+
+    /** As {@link #compile}, but with the foreign keys of {@code bindings}, whichever the catalog has gained or lost since. */
+    public static Compilation compileRetained(Connection connection, RulesFile file, String bindings)
+            throws SQLException {
+        return new RulesCompiler(connection, file, bindings, true, true).compileFile();
     }
 
     /**
@@ -100,7 +111,7 @@ public final class RulesCompiler {
      */
     public static Compilation rebind(Connection connection, RulesFile file, @Nullable String previousBindings)
             throws SQLException {
-        return new RulesCompiler(connection, file, previousBindings, false).compileFile();
+        return new RulesCompiler(connection, file, previousBindings, false, false).compileFile();
     }
 
     private Compilation compileFile() throws SQLException {
@@ -130,7 +141,8 @@ public final class RulesCompiler {
                         .flatMap(identity -> identity.listVacantNames().stream())
                         .map(TableIdentity.QualifiedName::name)
                         .toList(),
-                followedKeys.listTablesAwaitingInit(builder.getTableIds()));
+                followedKeys.listTablesAwaitingInit(builder.getTableIds()),
+                excluded.getTableIds());
     }
 
     private void recordSchema(Schema schema) {

@@ -73,6 +73,10 @@ record SourceTable(
     }
 
     SourceTable filterReferences(Predicate<Reference> isKept) {
+        return withReferences(references.stream().filter(isKept).toList());
+    }
+
+    SourceTable withReferences(List<Reference> newReferences) {
         return new SourceTable(
                 id,
                 namespace,
@@ -83,7 +87,7 @@ record SourceTable(
                 parentIds,
                 columns,
                 indexes,
-                references.stream().filter(isKept).toList(),
+                newReferences,
                 derivations);
     }
 

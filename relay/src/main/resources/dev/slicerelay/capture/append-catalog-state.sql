@@ -2,6 +2,7 @@
 -- same round trip, so a paused client never holds the horizon number.
 WITH input AS (
     SELECT ?::bigint[]::oid[] AS roots, ?::text[]::name[] AS vacant_names, ?::text AS state, ?::text AS bindings,
+        ?::text AS active_rules, ?::text AS active_bindings, ?::bigint AS pending_definition,
         coalesce((SELECT max(number) + 1 FROM slicerelay.horizon), (SELECT max(first_horizon) FROM slicerelay.epoch), 1) AS number
 ), user_type AS (
     SELECT DISTINCT t.oid, t.typrelid
@@ -23,7 +24,12 @@ WITH input AS (
     SELECT number, relations, types, vacant_names, slicerelay.compute_checksum(relations, types, vacant_names), state
     FROM input, watched
 ), new_bindings AS (
-    UPDATE slicerelay.installation i SET bindings = input.bindings FROM input WHERE i.bindings <> input.bindings
+    UPDATE slicerelay.installation i SET bindings = input.bindings, active_rules = input.active_rules,
+        active_bindings = input.active_bindings, pending_definition = input.pending_definition, activated_definition = NULL,
+        pending_since = CASE WHEN i.pending_definition = input.pending_definition THEN pending_since ELSE clock_timestamp() END
+    FROM input
+    WHERE (i.bindings, i.active_rules, i.active_bindings, i.pending_definition, activated_definition)
+        IS DISTINCT FROM (input.bindings, input.active_rules, input.active_bindings, input.pending_definition, NULL)
 )
 INSERT INTO slicerelay.horizon (number, epoch, catalog_state)
 SELECT number, (TABLE current_epoch UNION ALL TABLE new_epoch), number FROM input;

@@ -135,8 +135,8 @@ class CatalogChangeTest {
         assertChange(
                 "UPDATE price SET amount = 5; ALTER TABLE price RENAME id TO price_id; UPDATE price SET amount = 6 WHERE price_id = 1");
         assertChange("ALTER TABLE price ALTER amount SET NOT NULL");
-        assertChange("ALTER TABLE price ALTER price_id TYPE bigint", "rebuild");
-        assertChange("ALTER TABLE price ALTER product_id TYPE bigint", "rebuild");
+        assertChange("ALTER TABLE price ALTER price_id TYPE bigint", "price");
+        assertChange("ALTER TABLE price ALTER product_id TYPE bigint", "price");
         assertChange("ALTER TABLE price ALTER amount TYPE bigint USING amount * 100", "price");
         assertChange(
                 "UPDATE price SET amount = 3; ALTER TABLE price ADD temporary text; UPDATE price SET amount = 4; ALTER TABLE price DROP temporary",
@@ -153,7 +153,7 @@ class CatalogChangeTest {
     void followsRuleChanges() throws SQLException {
         String rules = TestFeed.formatRules("sale") + "  - {table: price, office_column: id, where: amount > 10}\n";
         TestFeed.installRules(database, rules);
-        feed.assertCopies("rebuild");
+        feed.assertCopies();
         TestFeed.installRules(database, rules.replace("10", "20"));
         feed.assertCopies();
         TestFeed.installRules(database, rules + "tables: {product: {exclude_columns: [code]}}\n");
@@ -161,7 +161,7 @@ class CatalogChangeTest {
         TestFeed.installRules(database, rules);
         feed.assertCopies("product");
         TestFeed.installRules(database, rules.replace("column: id", "column: amount"));
-        feed.assertCopies("rebuild");
+        feed.assertCopies();
     }
 
     @Test
@@ -205,10 +205,10 @@ class CatalogChangeTest {
         assertChange("ALTER TABLE price ADD CONSTRAINT brand_key FOREIGN KEY (amount) REFERENCES brand");
         assertThat(feed.getRows("brand")).isEmpty();
         TestFeed.installRules(database, TestFeed.formatRules("price", "sale"));
-        feed.assertCopies("rebuild");
+        feed.assertCopies("prepared brand");
         assertChange("INSERT INTO brand VALUES (30)");
         assertThat(feed.getRows("brand")).containsExactly("10", "20", "30");
-        assertChange("ALTER TABLE price DROP CONSTRAINT brand_key", "rebuild");
+        assertChange("ALTER TABLE price DROP CONSTRAINT brand_key");
         assertThat(feed.getRows("brand")).isEmpty();
         assertThat(database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass"))
                 .isEmpty();
@@ -240,6 +240,7 @@ class CatalogChangeTest {
         AtomicBoolean isSecondChangePending = new AtomicBoolean(true);
         AtomicBoolean wasBlocked = new AtomicBoolean();
         feed.stopFeed();
+        feed.sink.refusePreparations();
         feed.sink.setRowHook(() -> {
             if (!labels.isEmpty()) {
                 database.execute("ALTER TYPE grade RENAME VALUE " + labels.remove());
@@ -268,7 +269,7 @@ class CatalogChangeTest {
         feed.stopFeed();
         database.execute("ALTER TABLE sale ADD extra integer DEFAULT 1");
         feed.resumeFeed();
-        feed.assertCopies("rebuild");
+        feed.assertCopies("sale");
     }
 
     @Test
@@ -287,7 +288,7 @@ class CatalogChangeTest {
         assertThat(feed.awaitBlockedReason()).contains("sale", "line 4");
         assertThat(feed.getRows("price")).hasSize(2);
         TestFeed.installRules(database, TestFeed.formatRules("price"));
-        feed.assertCopies("rebuild");
+        feed.assertCopies();
     }
 
     @ParameterizedTest

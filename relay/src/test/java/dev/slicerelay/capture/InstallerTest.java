@@ -135,7 +135,7 @@ class InstallerTest {
 
             TestFeed.installRules(
                     database, TestFeed.formatRules("unit") + "tables: {unit: {exclude_columns: [secret]}}");
-            feed.assertCopies("rebuild");
+            feed.assertCopies("prepared unit");
             assertThat(database.queryRows("SELECT tgrelid::regclass FROM pg_trigger"))
                     .containsExactlyInAnyOrder("branch", "unit");
             database.execute("ALTER TABLE unit RENAME secret TO cost; UPDATE unit SET name = 'c'");

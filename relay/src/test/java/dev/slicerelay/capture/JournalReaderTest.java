@@ -99,7 +99,7 @@ class JournalReaderTest {
                     batches.add(batch);
                     database.execute("DELETE FROM slicerelay.horizon");
                 }))
-                .isInstanceOf(JournalReader.JournalGapException.class);
+                .isInstanceOf(JournalGapException.class);
         // A group has four batches, and the second may have been checked before the pruning.
         assertThat(batches.size()).isIn(4, 8);
     }

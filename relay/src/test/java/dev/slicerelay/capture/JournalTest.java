@@ -88,7 +88,7 @@ class JournalTest {
             }
             List<JournalBatch> batches = new ArrayList<>();
             assertThatThrownBy(() -> reader.readBatches(connection, horizons, new BitSet(), batches::add))
-                    .isInstanceOf(JournalReader.JournalGapException.class);
+                    .isInstanceOf(JournalGapException.class);
             assertThat(batches).isEmpty();
         }
     }

@@ -10,9 +10,12 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Definition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the rows that a feed delivers, and every committed state. Rows are COPY lines with | between the values. */
 final class RecordingSink implements ChangeSink {
     private final List<Map<ByteBuffer, String>> tables = new ArrayList<>();
+    private final Map<Integer, List<byte[]>> pendingRows = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
     private final List<String> copies = new ArrayList<>();
     private @Nullable Definition definition;
     private @Nullable String blockedReason;
     private History history = new History(Map.of(), 0);
     private long confirmedNanos = System.nanoTime();
+    private volatile boolean acceptsPreparations = true;
+    private volatile double preparedFraction = 1;
     private volatile Runnable commitHook = () -> {};
     private volatile Runnable rowHook = () -> {};
 
@@ -46,8 +52,69 @@ final class RecordingSink implements ChangeSink {
     }
 
     @Override
-    public synchronized void changeDefinition(Definition newDefinition) {
-        definition = newDefinition;
+    public boolean canPrepare(Definition next) {
+        return acceptsPreparations
+                && next.schema().catalogId() == getDefinition().schema().catalogId();
+    }
+
+    @Override
+    public boolean needsPreparation(Definition next) {
+        return !findNewTables(next).isEmpty();
+    }
+
+    @Override
+    public synchronized BitSet prepareDefinition(Definition next) {
+        pendingRows.clear();
+        findNewTables(next).stream().forEach(table -> pendingRows.put(table, new ArrayList<>()));
+        return findNewTables(next);
+    }
+
+    private BitSet findNewTables(Definition next) {
+        Schema schema = getDefinition().schema();
+        SchemaDiff diff = SchemaDiff.between(schema, next.schema());
+        BitSet newTables = new BitSet();
+        for (int table = 0; table < next.schema().tables().size(); table++) {
+            int previous = diff.getPreviousIndex(table);
+            newTables.set(
+                    table,
+                    previous < 0
+                            || !TableDiff.between(
+                                            schema.getTable(previous),
+                                            next.schema().getTable(table))
+                                    .keepsKey());
+        }
+        return newTables;
+    }
+
+    @Override
+    public synchronized void loadPendingRows(int table, List<byte[]> images) {
+        requireNonNull(pendingRows.get(table)).addAll(images);
+    }
+
+    @Override
+    public double advancePreparation() {
+        return preparedFraction;
+    }
+
+    @Override
+    public synchronized void abandonPreparation() {
+        pendingRows.clear();
+    }
+
+    @Override
+    public synchronized void changeDefinition(Definition next) {
+        SchemaDiff diff = SchemaDiff.between(getDefinition().schema(), next.schema());
+        List<Map<ByteBuffer, String>> oldTables = List.copyOf(tables);
+        tables.clear();
+        for (int table = 0; table < next.schema().tables().size(); table++) {
+            tables.add(pendingRows.containsKey(table) ? new HashMap<>() : oldTables.get(diff.getPreviousIndex(table)));
+        }
+        definition = next;
+        pendingRows.forEach((table, images) -> {
+            copies.add("prepared " + next.schema().getTable(table).name());
+            loadRows(table, images);
+        });
+        pendingRows.clear();
     }
 
     @Override
@@ -110,6 +177,16 @@ final class RecordingSink implements ChangeSink {
         blockedReason = reason;
     }
 
+    /** Makes every change of the definition need a rebuild. */
+    void refusePreparations() {
+        acceptsPreparations = false;
+    }
+
+    /** A value below 1 keeps preparations from completing. */
+    void setPreparedFraction(double fraction) {
+        preparedFraction = fraction;
+    }
+
     /** Sets code that runs on the capture thread before each commit. */
     void setCommitHook(Runnable hook) {
         commitHook = hook;
@@ -144,7 +221,7 @@ final class RecordingSink implements ChangeSink {
         return commits.isEmpty() ? Position.NONE : commits.getLast().position();
     }
 
-    /** Returns the names of the tables replaced since the last call, and "rebuild" for each rebuild. */
+    /** Returns the names of the tables replaced since the last call, "rebuild" for each rebuild, and "prepared T" for each new table. */
     synchronized List<String> drainCopies() {
         List<String> result = List.copyOf(copies);
         copies.clear();

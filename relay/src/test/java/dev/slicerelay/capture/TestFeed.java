@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.replica.FeedThread;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.testkit.Database;
@@ -18,27 +19,28 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
-/** A running {@link ChangeFeed} with a {@link RecordingSink}. */
+/** A running {@link FeedThread} with a {@link RecordingSink}. */
 final class TestFeed implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     final RecordingSink sink = new RecordingSink();
     final Source source;
-    private final ChangeFeed.Options options;
-    private ChangeFeed feed;
+    private final PostgresFeedSource.Options options;
+    private FeedThread feed;
 
     TestFeed(Database database, Duration retention) {
         source = Source.open(database.jdbcUrl());
-        options = new ChangeFeed.Options(
+        options = new PostgresFeedSource.Options(
                 UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")));
-        feed = new ChangeFeed(source, sink, options);
-        feed.start(Position.NONE, 0);
+        feed = new FeedThread(source, sink, options);
+        feed.start();
     }
 
     /** Starts a feed and waits for its first load. */
@@ -79,10 +81,22 @@ final class TestFeed implements AutoCloseable {
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
     }
 
-    /** Waits for the feed's confirmation, after which the sink must equal the source. */
-    void assertExact() {
+    void awaitConfirmation() {
         long nowNanos = System.nanoTime();
         waitUntil(() -> sink.isCurrentAsOf(nowNanos));
+    }
+
+    Optional<Activation.PendingDefinition> findPendingDefinition() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return Activation.findPendingDefinition(connection);
+        }
+    }
+
+    /** Waits for the feed's confirmation of the latest definition, after which the sink must equal the source. */
+    void assertExact() {
+        awaitConfirmation();
+        waitUntil(() -> findPendingDefinition().isEmpty());
+        awaitConfirmation();
         for (Table table : sink.getDefinition().schema().tables()) {
             assertThat(getRows(table.name())).as(table.name()).isEqualTo(readSourceRows(table));
         }
@@ -126,7 +140,7 @@ final class TestFeed implements AutoCloseable {
     }
 
     void markDurable(Position position) {
-        feed.setDurablePosition(position);
+        feed.getFeed().setDurablePosition(position);
     }
 
     void stopFeed() {
@@ -135,8 +149,9 @@ final class TestFeed implements AutoCloseable {
 
     /** Starts a new feed from the sink's position, as a relay does from its checkpoint. */
     void resumeFeed() {
-        feed = new ChangeFeed(source, sink, options);
-        feed.start(sink.getPosition(), sink.getDefinition().id());
+        feed = new FeedThread(source, sink, options);
+        feed.getFeed().resumeFrom(sink.getPosition(), sink.getDefinition());
+        feed.start();
     }
 
     @Override

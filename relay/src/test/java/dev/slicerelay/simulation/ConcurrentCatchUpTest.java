@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

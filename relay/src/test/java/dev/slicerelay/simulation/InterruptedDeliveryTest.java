@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

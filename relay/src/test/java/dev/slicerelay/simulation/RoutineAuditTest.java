@@ -2,7 +2,7 @@ package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.office.RelayLink;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.MessageCodec;
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

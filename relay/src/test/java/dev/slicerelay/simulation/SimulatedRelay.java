@@ -10,7 +10,7 @@ import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;

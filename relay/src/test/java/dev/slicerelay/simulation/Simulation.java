@@ -7,7 +7,7 @@ import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.relay.Replica;
+import dev.slicerelay.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

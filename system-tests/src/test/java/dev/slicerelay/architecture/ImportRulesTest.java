@@ -32,6 +32,7 @@ class ImportRulesTest {
                 "transport",
                 "admin",
                 "console",
+                "replica",
                 "relay",
                 "cli");
     }

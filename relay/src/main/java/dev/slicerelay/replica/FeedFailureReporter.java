@@ -1,5 +1,8 @@
-package dev.slicerelay.capture;
+package dev.slicerelay.replica;
 
+import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.FeedSource;
+import dev.slicerelay.capture.Retries;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -18,15 +21,15 @@ final class FeedFailureReporter {
     private static final int MAX_FAILURE_DELAY_SECONDS = 15;
 
     private final ChangeSink sink;
-    private final JournalMaintainer maintainer;
+    private final FeedSource source;
     private String lastFailure = "";
     private String lastBlockedReason = "";
     private int copyFailureCount;
     private long lastFailureHorizon;
 
-    FeedFailureReporter(ChangeSink sink, JournalMaintainer maintainer) {
+    FeedFailureReporter(ChangeSink sink, FeedSource source) {
         this.sink = sink;
-        this.maintainer = maintainer;
+        this.source = source;
     }
 
     /** States that the sink is current at {@code horizon}. */
@@ -36,7 +39,7 @@ final class FeedFailureReporter {
             lastFailure = "";
             lastBlockedReason = "";
             copyFailureCount = 0;
-            maintainer.setBlocked(false);
+            source.setBlocked(false);
         }
     }
 
@@ -75,7 +78,7 @@ final class FeedFailureReporter {
             LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
         }
         sink.reportBlocked(message);
-        maintainer.setBlocked(failure instanceof ConfigurationException);
+        source.setBlocked(failure instanceof ConfigurationException);
         // Each retry after a failure of the sink or an unreadable row copies the source again.
         return fromSource && !(failure instanceof SQLException error && Source.isDataError(error))
                 ? BLOCKED_DELAY

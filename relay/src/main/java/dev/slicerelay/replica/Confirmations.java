@@ -1,6 +1,9 @@
-package dev.slicerelay.capture;
+package dev.slicerelay.replica;
 
-import java.sql.Connection;
+import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.FeedSource;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.capture.Poll;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,11 +20,17 @@ final class Confirmations {
     /** For each horizon, the start of the last poll that it is known to cover. */
     private final NavigableMap<Long, Long> coveredPolls = new TreeMap<>();
 
+    private final FeedSource source;
+    private final ChangeSink sink;
     private History history = new History(Map.of(), 0);
 
-    /** Records {@code poll}, whose latest horizon {@code sink} has committed. Returns whether the sink was confirmed. */
-    boolean confirmPoll(Connection connection, Horizons.Poll poll, long startNanos, ChangeSink sink)
-            throws SQLException {
+    Confirmations(FeedSource source, ChangeSink sink) {
+        this.source = source;
+        this.sink = sink;
+    }
+
+    /** Records {@code poll}, whose latest horizon the sink has committed. Returns whether the sink was confirmed. */
+    boolean confirmPoll(Poll poll, long startNanos) throws SQLException {
         if (poll.isCovered()) {
             coveredPolls.clear();
         }
@@ -31,7 +40,7 @@ final class Confirmations {
             return false;
         }
         if (!history.lastHorizons().containsKey(poll.epoch()) || history.acceptedMicros() != poll.acceptedMicros()) {
-            history = Installation.readHistory(connection);
+            history = source.readHistory();
         }
         sink.confirmCurrent(reached.sequencedValues().getLast(), history);
         reached.clear();

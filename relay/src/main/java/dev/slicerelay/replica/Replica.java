@@ -1,4 +1,4 @@
-package dev.slicerelay.relay;
+package dev.slicerelay.replica;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,8 +42,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements ChangeSink, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    static final String STORE_DIRECTORY = "store";
-    static final String LEDGER_DIRECTORY = "ledger";
+    public static final String STORE_DIRECTORY = "store";
+    public static final String LEDGER_DIRECTORY = "ledger";
 
     private final Path storeDirectory;
     private final Path ledgerDirectory;
@@ -77,7 +78,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     /** Sets the receiver of each position from which a restart can continue. It is called on the capture thread. */
-    void setCheckpointListener(Consumer<Position> listener) {
+    public void setCheckpointListener(Consumer<Position> listener) {
         checkpointListener = listener;
     }
 
@@ -133,6 +134,34 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void replaceTable(int table) {
         lockMirror().replaceTable(table);
     }
+
+    @Override
+    public boolean canPrepare(Definition next) {
+        return next.hasSameGraph(requireNonNull(mirror).getDefinition());
+    }
+
+    @Override
+    public boolean needsPreparation(Definition next) {
+        return false;
+    }
+
+    @Override
+    public BitSet prepareDefinition(Definition next) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void loadPendingRows(int table, List<byte[]> images) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public double advancePreparation() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void abandonPreparation() {}
 
     @Override
     public void changeDefinition(Definition definition) {
@@ -213,7 +242,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
                         current.mirror().getMemoryBytes());
     }
 
-    List<Warning> listWarnings() {
+    public List<Warning> listWarnings() {
         return checkpointWarnings;
     }
 

@@ -1,0 +1,231 @@
+package dev.slicerelay.capture;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link FeedSource} of one relay: its connection, its lease and its share of the journal's maintenance. */
+public final class PostgresFeedSource implements FeedSource, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresFeedSource.class);
+    /** The minimum age of the latest horizon before a poll appends another, whatever the number of relays. */
+    private static final Duration HORIZON_INTERVAL = Duration.ofMillis(15);
+    /** Short, so that the feed reports what it waits for and notices when it is closed. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Source source;
+    private final Options options;
+    private final JournalLease lease;
+    private final JournalMaintainer maintainer;
+    private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
+    private volatile boolean isClosed;
+    private volatile @Nullable Connection connection;
+
+    // Owned by the background thread.
+    private final CopyPreemptions backgroundPreemptions;
+
+    // Owned by the capture thread.
+    private final CopyPreemptions preemptions;
+    private String coveredSnapshot = "";
+    private @Nullable JournalPrefix prefetchedPrefix;
+
+    /**
+     * The settings of a feed.
+     *
+     * @param readerName identifies the relay's lease on the journal, and should be the same after a restart
+     * @param journalRetention how long the journal keeps records for this relay after it stops
+     * @param spillDirectory holds the temporary files of batches that exceed the memory limit
+     */
+    public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
+
+    public PostgresFeedSource(Source source, Options options) {
+        this.source = source;
+        this.options = options;
+        lease = new JournalLease(options.readerName(), options.journalRetention());
+        maintainer = new JournalMaintainer(source, lease, options.journalRetention());
+        preemptions = new CopyPreemptions(retryLimit, lease::beginCopy);
+        backgroundPreemptions = new CopyPreemptions(retryLimit, () -> {});
+    }
+
+    public void startMaintenance() {
+        maintainer.start();
+    }
+
+    @Override
+    public void connect() throws SQLException {
+        lease.abortCopy();
+        coveredSnapshot = "";
+        prefetchedPrefix = null;
+        abortConnection();
+        connection = CaptureConnections.openConnection(
+                source, Sql.getResource(PostgresFeedSource.class, "feed-settings.sql"));
+        requireOpen();
+        Installation.readRules(getConnection());
+        Installation.requireSameOrigin(getConnection());
+        Horizons.verifyJournal(getConnection());
+    }
+
+    /** On a busy source, the same round trip reads the batches after {@code horizon}. An idle one is spared that query. */
+    @Override
+    public Poll pollSource(long horizon, boolean isBusy) throws SQLException {
+        try (StatementPipeline pipeline = new StatementPipeline(getConnection())) {
+            Horizons.addPoll(pipeline, coveredSnapshot, HORIZON_INTERVAL);
+            if (isBusy) {
+                JournalPrefix.addStatements(pipeline, horizon);
+            }
+            Poll poll = Horizons.readPoll(pipeline);
+            prefetchedPrefix = isBusy ? JournalPrefix.readResults(pipeline) : null;
+            coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
+            return poll;
+        }
+    }
+
+    @Override
+    public void recordCatalog() throws SQLException {
+        CatalogRecorder.recordCatalog(source, retryLimit);
+    }
+
+    @Override
+    public Definitions readDefinitions() throws SQLException {
+        return Installation.readDefinitions(source);
+    }
+
+    @Override
+    public History readHistory() throws SQLException {
+        return Installation.readHistory(getConnection());
+    }
+
+    @Override
+    public Optional<SourceReader> resumeReader(Position position, Definition definition) throws SQLException {
+        Optional<Horizon> horizon = Horizons.findHorizon(getConnection(), position);
+        if (horizon.isEmpty()) {
+            return Optional.empty();
+        }
+        return CatalogState.findState(getConnection(), horizon.get().catalogStateId())
+                .filter(state -> state.definitionId() == definition.id())
+                .map(state -> createReader(definition, horizon.get(), state));
+    }
+
+    @Override
+    public SourceReader copySource(ChangeSink sink) throws SQLException {
+        lease.beginRebuild(getConnection());
+        long startNanos = System.nanoTime();
+        LongAdder rowCount = new LongAdder();
+        SourceReader reader = preemptions.runCopy(source, pinned -> {
+            CatalogState state = pinned.getCatalogState();
+            TableCopier copier = new TableCopier(source, pinned);
+            for (int table = 0; table < state.tables().size(); table++) {
+                copier.addRelations(table, state.tables().get(table).leaves().keySet());
+            }
+            LOG.info(
+                    "Copying {} tables at horizon {}",
+                    state.tables().size(),
+                    pinned.getHorizon().getNumber());
+            sink.beginRebuild(pinned.getDefinition());
+            copier.copyInParallel((table, images) -> {
+                recordProgress();
+                rowCount.add(images.size());
+                sink.loadRows(table, images);
+            });
+            return createReader(pinned.getDefinition(), pinned.getHorizon(), state);
+        });
+        LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        return reader;
+    }
+
+    @Override
+    public TableLoad copyTables(Definition definition, BitSet tables, LongConsumer progress) throws SQLException {
+        return PostgresTableLoad.copyTables(
+                source, backgroundPreemptions, options.spillDirectory(), definition, tables, progress);
+    }
+
+    @Override
+    public Peers reportPreparation(long definitionId, boolean isPrepared, String progress) throws SQLException {
+        return Activation.reportPreparation(getConnection(), options.readerName(), definitionId, isPrepared, progress);
+    }
+
+    @Override
+    public void activateDefinition(long definitionId) throws SQLException {
+        Activation.activateDefinition(getConnection(), definitionId);
+    }
+
+    @Override
+    public void activateUnattendedDefinition() throws SQLException {
+        Activation.activateUnattendedDefinition(getConnection(), options.readerName());
+    }
+
+    @Override
+    public void leaseJournal(long durableHorizon, long readHorizon) {
+        lease.setDurableHorizon(durableHorizon);
+        lease.setReadHorizon(readHorizon);
+    }
+
+    @Override
+    public void setBlocked(boolean isBlocked) {
+        maintainer.setBlocked(isBlocked);
+    }
+
+    Connection getConnection() {
+        return requireNonNull(connection);
+    }
+
+    /** Returns the prefix of the last poll if it has not been used, and otherwise reads the one from {@code horizon}. */
+    JournalPrefix takePrefix(Horizon horizon) throws SQLException {
+        JournalPrefix prefix = prefetchedPrefix;
+        prefetchedPrefix = null;
+        return prefix != null && prefix.horizons().indexOf(horizon) == 0
+                ? prefix
+                : JournalPrefix.queryPrefix(getConnection(), horizon.getNumber());
+    }
+
+    private SourceReader createReader(Definition definition, Horizon horizon, CatalogState state) {
+        return new PostgresReader(
+                source, this, options.spillDirectory(), preemptions, this::recordProgress, definition, horizon, state);
+    }
+
+    private void recordProgress() {
+        requireOpen();
+        lease.recordProgress();
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw new CancellationException("the change feed is closed");
+        }
+    }
+
+    private void abortConnection() throws SQLException {
+        Connection current = connection;
+        if (current != null) {
+            current.abort(Runnable::run);
+        }
+    }
+
+    /** Makes the calls in progress fail soon. Any thread may call it, repeatedly. */
+    @Override
+    public void close() {
+        isClosed = true;
+        maintainer.close();
+        try {
+            abortConnection();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot abort the connection to the source", e);
+        }
+    }
+}
