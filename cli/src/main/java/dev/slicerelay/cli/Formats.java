@@ -1,5 +1,6 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Warning;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats values for a terminal. */
 final class Formats {
@@ -62,5 +64,10 @@ final class Formats {
                 .matcher(text)
                 .replaceAll(match -> "\\\\x"
                         + HexFormat.of().toHexDigits((byte) match.group().charAt(0)));
+    }
+
+    /** Returns one line without its terminator, or an empty string for null. */
+    static String formatPendingDefinition(@Nullable PendingDefinition pending) {
+        return pending == null ? "" : escapeControls(pending.formatProgress());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.RulesImpact;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
@@ -13,8 +14,10 @@ import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -27,16 +30,23 @@ import picocli.CommandLine.Option;
         },
         footer = "  slicerelay init --source postgresql://owner@db.example/shop --rules rules.yaml")
 final class InitCommand extends SourceCommand {
+    private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(10);
+
     @Option(names = "--rules", required = true, paramLabel = "FILE", description = "The rules file.")
     private Path rulesFile;
 
     @Option(names = "--allow-removal", description = "Accept rules under which offices lose a table.")
     private boolean allowRemoval;
 
-    private record Result(int ruleCount, List<String> tables, RulesImpact.Names gained, RulesImpact.Names lost) {}
+    private record Result(
+            int ruleCount,
+            List<String> tables,
+            RulesImpact.Names gained,
+            RulesImpact.Names lost,
+            @Nullable PendingDefinition pendingDefinition) {}
 
     @Override
-    int runCommand(Source source) throws SQLException {
+    int runCommand(Source source) throws SQLException, InterruptedException {
         RulesFile rules = RulesFile.read(rulesFile);
         Definition definition;
         AtomicReference<RulesImpact> acceptedImpact = new AtomicReference<>();
@@ -58,12 +68,28 @@ final class InitCommand extends SourceCommand {
                 .map(Table::getDisplayName)
                 .toList();
         RulesImpact impact = requireNonNull(acceptedImpact.get());
+        PendingDefinition pending = awaitActivation(source);
         printResult(
-                new Result(definition.rules().size(), tables, impact.gained(), impact.lost()),
+                new Result(definition.rules().size(), tables, impact.gained(), impact.lost(), pending),
                 "Installed " + Formats.formatCount(definition.rules().size(), "rule") + ". Offices receive "
                         + Formats.formatCount(tables.size(), "table") + ": " + Formats.formatList(tables) + "\n"
-                        + formatImpact("Offices", impact));
+                        + formatImpact("Offices", impact)
+                        + (pending == null
+                                ? ""
+                                : Formats.formatPendingDefinition(pending)
+                                        + "\nThe previous rules apply until it is active. 'slicerelay wait' follows the change to the offices."));
         return ExitCode.OK;
+    }
+
+    /** Returns the definition if it is still pending after a short wait. */
+    private @Nullable PendingDefinition awaitActivation(Source source) throws SQLException, InterruptedException {
+        try (Progress progress = startProgress("Waiting for relays to prepare the rules")) {
+            return PendingDefinition.awaitActivation(source, pending -> {
+                        progress.setActivity(Formats.formatPendingDefinition(pending));
+                        return pending.ageMillis() < ACTIVATION_TIMEOUT.toMillis();
+                    })
+                    .orElse(null);
+        }
     }
 
     private void requireAllowed(RulesImpact impact) {

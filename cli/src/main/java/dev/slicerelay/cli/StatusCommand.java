@@ -59,6 +59,7 @@ final class StatusCommand extends SourceCommand {
                                 formatSummary(fleet.summary()),
                                 String.join("\n", fleet.problems()),
                                 Formats.formatWarnings(fleet.warnings()),
+                                Formats.formatPendingDefinition(fleet.pendingDefinition()),
                                 formatCapture(fleet.source()),
                                 formatRelays(fleet),
                                 formatOffices(fleet))

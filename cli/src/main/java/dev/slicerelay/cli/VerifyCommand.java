@@ -7,6 +7,7 @@ import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.OfficeWaiter;
 import dev.slicerelay.admin.RelayCommands;
 import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -73,6 +74,7 @@ final class VerifyCommand extends SourceCommand {
 
     @Override
     int runCommand(Source source) throws SQLException, InterruptedException {
+        awaitActivation(source);
         FleetStatus fleet = FleetStatus.readAfterHandovers(source);
         RelayCommands relays = new RelayCommands(source, fleet);
         List<String> selectedIds =
@@ -100,6 +102,16 @@ final class VerifyCommand extends SourceCommand {
                         + Formats.formatWarnings(warnings)
                         + (skipped.isEmpty() ? "" : "Skipped, because not connected: " + Formats.formatList(skipped)));
         return exact ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void awaitActivation(Source source) throws SQLException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + APPLY_TIMEOUT.toNanos();
+        try (Progress progress = startProgress("Reading the state of the rules")) {
+            var _ = PendingDefinition.awaitActivation(source, pending -> {
+                progress.setActivity(Formats.formatPendingDefinition(pending));
+                return System.nanoTime() - deadlineNanos < 0;
+            });
+        }
     }
 
     /** An office is compared at its own position, which can match its slice although it cannot apply later changes. */
@@ -144,6 +156,9 @@ final class VerifyCommand extends SourceCommand {
                 fleet.findOffice(officeId).map(OfficeStatus::pauseReason).orElse("");
         if (!pauseReason.isEmpty()) {
             return OfficeResult.ofFailure(officeId, pauseReason);
+        }
+        if (fleet.pendingDefinition() != null) {
+            return OfficeResult.ofFailure(officeId, fleet.pendingDefinition().formatProgress());
         }
         try {
             RelayOperations.Verification verification = relays.verifyOffice(officeId, repair);

@@ -41,8 +41,11 @@ final class WaitCommand extends SourceCommand {
                     OfficeIds.resolveIds(source, officeIds),
                     timeout,
                     partial -> progress.setActivity(
-                            "Waiting for offices: " + partial.applied().size() + " current, "
-                                    + partial.pending().size() + " pending"));
+                            partial.pendingDefinition() != null
+                                    ? Formats.formatPendingDefinition(partial.pendingDefinition())
+                                    : "Waiting for offices: "
+                                            + partial.applied().size() + " current, "
+                                            + partial.pending().size() + " pending"));
         }
         printResult(
                 outcome,
@@ -67,6 +70,9 @@ final class WaitCommand extends SourceCommand {
                         : "Timed out after " + Formats.formatMillis(timeout.toMillis())
                                 + ". Offices that have not applied horizon " + outcome.horizon() + ": "
                                 + Formats.formatList(outcome.pending()))
-                + "\nRun 'slicerelay status' for the cause.";
+                + "\n"
+                + (outcome.pendingDefinition() == null
+                        ? "Run 'slicerelay status' for the cause."
+                        : Formats.formatPendingDefinition(outcome.pendingDefinition()));
     }
 }

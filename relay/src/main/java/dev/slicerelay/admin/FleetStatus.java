@@ -2,6 +2,7 @@ package dev.slicerelay.admin;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.capture.SourceStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Warning;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record FleetStatus(
         FleetSummary summary,
         Capture source,
+        @Nullable PendingDefinition pendingDefinition,
         List<String> problems,
         List<Warning> warnings,
         List<RelayStatus> relays,
@@ -51,10 +53,12 @@ public record FleetStatus(
         List<PublishedState.OfficeRow> officeRows;
         List<Warning> warnings;
         DeliveryPolicy policy;
+        PendingDefinition pendingDefinition;
         try (Connection connection = source.getConnection()) {
             relayRows = PublishedState.readRelays(connection);
             officeRows = PublishedState.readOffices(connection);
             policy = PauseStore.readPolicy(connection);
+            pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
             warnings = new ArrayList<>(SourceWarnings.readWarnings(connection));
         }
         warnings.addAll(NodeWarnings.listWarnings(relayRows, officeRows));
@@ -83,6 +87,7 @@ public record FleetStatus(
         return new FleetStatus(
                 FleetSummary.of(relays, offices),
                 capture,
+                pendingDefinition,
                 listProblems(status, relays, offices),
                 warnings,
                 relays,
@@ -121,6 +126,7 @@ public record FleetStatus(
         return new FleetStatus(
                 summary,
                 source,
+                pendingDefinition,
                 problems,
                 warnings,
                 relays,
@@ -132,6 +138,7 @@ public record FleetStatus(
         return new FleetStatus(
                 summary,
                 source,
+                pendingDefinition == null ? null : pendingDefinition.redactMessages(replacement),
                 problems.stream()
                         .map(problem -> problem.startsWith(PAUSED_PREFIX) ? PAUSED_PREFIX + replacement : problem)
                         .toList(),

@@ -5,6 +5,7 @@ import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Waits until offices have applied everything that committed before the call. It connects only to the source. */
 public final class OfficeWaiter {
@@ -32,9 +34,13 @@ public final class OfficeWaiter {
     private static final Duration MAX_INTERRUPTION_AGE = Duration.ofMinutes(1);
 
     private final Source source;
-    private final Position target;
+
     private final boolean allConnected;
     private final Set<String> awaitedIds;
+    private Position target;
+    private boolean isTargetFinal;
+
+    private @Nullable PendingDefinition pendingDefinition;
     private boolean exceptionListsCurrent;
     private boolean rebuildObserved;
 
@@ -47,6 +53,7 @@ public final class OfficeWaiter {
      * @param pending the awaited offices that have not applied {@code horizon}
      * @param skipped the offices that are not awaited because they are not connected
      * @param paused the pending offices that are paused
+     * @param pendingDefinition the definition whose activation is awaited
      */
     public record Outcome(
             boolean complete,
@@ -54,7 +61,8 @@ public final class OfficeWaiter {
             List<String> applied,
             List<String> pending,
             List<String> skipped,
-            List<String> paused) {}
+            List<String> paused,
+            @Nullable PendingDefinition pendingDefinition) {}
 
     private OfficeWaiter(Source source, Position target, List<String> officeIds) {
         this.source = source;
@@ -75,6 +83,7 @@ public final class OfficeWaiter {
         waiter.announceTarget();
         Duration lastIncomplete = Duration.ZERO;
         while (true) {
+            waiter.followActivation();
             Outcome outcome = waiter.readOutcome();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             boolean finished;
@@ -104,6 +113,23 @@ public final class OfficeWaiter {
         boolean interrupted =
                 office.interrupted() && (rebuildObserved || office.ageMillis() < MAX_INTERRUPTION_AGE.toMillis());
         return (inHandover || interrupted) && !hasConnectionTimedOut();
+    }
+
+    /** Moves the target past the activation of a definition that is pending at it. */
+    private void followActivation() throws SQLException {
+        if (isTargetFinal) {
+            return;
+        }
+        long stateHorizon;
+        try (Connection connection = source.getConnection()) {
+            pendingDefinition = PendingDefinition.findLatest(connection).orElse(null);
+            stateHorizon = Horizons.readLastCatalogChange(connection);
+        }
+        isTargetFinal = pendingDefinition == null;
+        if (isTargetFinal && stateHorizon > target.horizon()) {
+            target = Horizons.appendHorizon(source);
+            announceTarget();
+        }
     }
 
     private void announceTarget() throws SQLException {
@@ -145,7 +171,8 @@ public final class OfficeWaiter {
                 if (allConnected && office.hasToken()) {
                     (isReconnecting(office) ? reconnecting : skipped).add(office.id());
                 }
-            } else if (!office.duplicated()
+            } else if (isTargetFinal
+                    && !office.duplicated()
                     && !policy.getPause(office.id()).paused()
                     && report.current().horizon() >= target.horizon()
                     && history.containsPosition(report.current())) {
@@ -162,6 +189,7 @@ public final class OfficeWaiter {
                 List.copyOf(applied),
                 pending,
                 skipped,
-                pending.stream().filter(id -> policy.getPause(id).paused()).toList());
+                pending.stream().filter(id -> policy.getPause(id).paused()).toList(),
+                pendingDefinition);
     }
 }

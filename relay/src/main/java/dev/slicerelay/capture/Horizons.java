@@ -73,6 +73,11 @@ public final class Horizons {
                         Retries.createConflict("a concurrent horizon or catalog change prevented appending a horizon"));
     }
 
+    /** Returns the first horizon of the latest catalog state. */
+    public static long readLastCatalogChange(Connection connection) throws SQLException {
+        return Sql.queryLong(connection, Sql.getResource(Horizons.class, "read-last-catalog-change.sql"));
+    }
+
     /** Returns the stored horizons from {@code first} to {@code last}, inclusive. */
     static List<Horizon> readRange(Connection connection, long first, long last) throws SQLException {
         return Sql.queryRows(

@@ -1,3 +1,3 @@
-SELECT greatest(0, extract(epoch FROM clock_timestamp() - pending_since))::bigint, reader, prepared, progress
+SELECT greatest(0, extract(epoch FROM clock_timestamp() - pending_since) * 1000)::bigint, reader, prepared, progress
 FROM slicerelay.pending_definition LEFT JOIN slicerelay.live_preparation ON definition = id
 ORDER BY reader

@@ -21,10 +21,11 @@ function createWarning({ kind, text }) {
 function createMessages() {
   if (failure) return [createError(failure)];
   if (!view.fleet) return [];
-  const { problems, warnings } = view.fleet;
+  const { problems, warnings, pendingDefinition } = view.fleet;
   const omittedCount = warnings.length - MAX_WARNING_COUNT;
   return [
     ...problems.map(createError),
+    pendingDefinition ? createNote('A change of the rules or the schema is pending: see slicerelay status') : '',
     ...warnings.slice(0, MAX_WARNING_COUNT).map(createWarning),
     omittedCount > 0 ? createNote(`${formatCount(omittedCount, 'more warning')}: see slicerelay status`) : '',
   ];

@@ -86,9 +86,9 @@ final class TestFeed implements AutoCloseable {
         waitUntil(() -> sink.isCurrentAsOf(nowNanos));
     }
 
-    Optional<Activation.PendingDefinition> findPendingDefinition() throws SQLException {
+    Optional<PendingDefinition> findPendingDefinition() throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return Activation.findPendingDefinition(connection);
+            return PendingDefinition.findLatest(connection);
         }
     }
 

@@ -1,0 +1,1 @@
+SELECT max(first_horizon) FROM slicerelay.catalog_state
