@@ -2,8 +2,10 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.WorkerPool;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 
@@ -26,19 +28,19 @@ final class BatchWriter {
         this.workers = workers;
     }
 
-    void upsertRow(int table, byte[] image) {
-        tables.get(table).rows.queueWrite(null, image);
+    void upsertRow(int table, int partition, byte[] image) {
+        tables.get(table).rows.queueWrite(partition, null, image);
         countWrite(image.length);
     }
 
-    void deleteRow(int table, byte[] key) {
-        tables.get(table).rows.queueWrite(key, null);
+    void deleteRow(int table, int partition, byte[] key) {
+        tables.get(table).rows.queueWrite(partition, key, null);
         countWrite(key.length);
     }
 
-    void deleteAllRows(int table) {
+    void deletePartitions(int table, Set<Integer> partitions) {
         applyQueuedWrites();
-        tables.get(table).rows.deleteAllRows();
+        tables.get(table).rows.deletePartitions(new IntOpenHashSet(partitions));
     }
 
     /** Applies all writes, after which each row has its final image. */

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -96,9 +97,9 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     /** Adds rows with distinct keys before the first commit. Several threads may call it at once. */
-    public void loadRows(int table, List<byte[]> images) {
+    public void loadRows(int table, int partition, List<byte[]> images) {
         requireState(state == State.LOADING, "loadRows");
-        runWrite(() -> tables.get(table).rows.loadRows(images));
+        runWrite(() -> tables.get(table).rows.loadRows(partition, images));
     }
 
     /** Starts a batch under {@code next}, which has the same graph. The batch must replace each table whose layout differs. */
@@ -114,20 +115,38 @@ public final class Mirror implements Slices, AutoCloseable {
         definition = next;
     }
 
-    public void upsertRow(int table, byte[] image) {
+    public void upsertRow(int table, int partition, byte[] image) {
         startWrite("upsertRow");
-        runWrite(() -> writer.upsertRow(table, image));
+        runWrite(() -> writer.upsertRow(table, partition, image));
+    }
+
+    public void deleteRow(int table, int partition, byte[] key) {
+        startWrite("deleteRow");
+        runWrite(() -> writer.deleteRow(table, partition, key));
+    }
+
+    /** Deletes each row of {@code partitions} that is not upserted between this call and the commit. */
+    public void replacePartitions(int table, Set<Integer> partitions) {
+        startWrite("replacePartitions");
+        runWrite(() -> writer.deletePartitions(table, partitions));
+    }
+
+    // The same writes, for a table that is not partitioned.
+
+    public void loadRows(int table, List<byte[]> images) {
+        loadRows(table, 0, images);
+    }
+
+    public void upsertRow(int table, byte[] image) {
+        upsertRow(table, 0, image);
     }
 
     public void deleteRow(int table, byte[] key) {
-        startWrite("deleteRow");
-        runWrite(() -> writer.deleteRow(table, key));
+        deleteRow(table, 0, key);
     }
 
-    /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
     public void replaceTable(int table) {
-        startWrite("replaceTable");
-        runWrite(() -> writer.deleteAllRows(table));
+        replacePartitions(table, Set.of(0));
     }
 
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */

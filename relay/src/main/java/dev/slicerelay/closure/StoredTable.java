@@ -14,6 +14,8 @@ import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Storage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,12 +44,16 @@ final class StoredTable {
     /** For each block of 16 rows, the horizon of its latest version. */
     private final PagedArray blockHorizons;
 
+    /** The source partition of each row. It stays unallocated while all are 0, as in a table that is not partitioned. */
+    private final PagedArray partitions;
+
     private final RowSet deletedRows = new RowSet();
 
     /** The writes that are not applied yet, in order. The key of an upsert and the image of a delete are null. */
     private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
 
     private final List<byte @Nullable []> queuedImages = new ArrayList<>();
+    private final IntArrayList queuedPartitions = new IntArrayList();
     private RowReader reader;
 
     /** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
@@ -61,6 +67,7 @@ final class StoredTable {
         sliceSets = memory.createArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
+        partitions = memory.createArray();
         reader = new RowReader(table.columns());
         changes = new TableChanges(storage);
     }
@@ -77,26 +84,38 @@ final class StoredTable {
         return storage.getImages().readImage(index.getAddress(row));
     }
 
-    /** Switches to {@code next}. If its layout differs, the images are converted as {@link LayoutHistory} describes. */
+    /** Switches to {@code next}. If its layout differs, reads convert the images as {@link LayoutHistory} describes. */
     void bindTable(Table next) {
         layoutHistory.recordChange(table, next, storage.getPosition().horizon() + 1);
-        if (!next.hasSameLayout(table)) {
-            index.convertImages(() -> TableDiff.between(table, next).createConverter());
-            reader = new RowReader(next.columns());
+        if (!TableDiff.between(table, next).keepsImages()) {
+            index.changeLayout(table, next);
         }
+        reader = new RowReader(next.columns());
         table = next;
     }
 
-    void loadRows(List<byte[]> images) {
+    void loadRows(int partition, List<byte[]> images) {
         RowReader loadReader = new RowReader(table.columns());
-        index.loadRows(
+        int firstRow = index.loadRows(
                 images.stream()
                         .map(image -> RowWriter.encodeKey(table, loadReader.wrap(image)))
                         .toList(),
                 images);
+        if (partition != 0) {
+            synchronized (partitions) {
+                IntStream.range(firstRow, firstRow + images.size()).forEach(row -> setPartition(row, partition));
+            }
+        }
     }
 
-    void queueWrite(byte @Nullable [] deletedKey, byte @Nullable [] image) {
+    private void setPartition(int row, int partition) {
+        if (partitions.getInt(row) != partition) {
+            partitions.setInt(row, partition);
+        }
+    }
+
+    void queueWrite(int partition, byte @Nullable [] deletedKey, byte @Nullable [] image) {
+        queuedPartitions.add(partition);
         queuedKeys.add(deletedKey);
         queuedImages.add(image);
     }
@@ -115,9 +134,10 @@ final class StoredTable {
         for (int start = 0; start < queuedKeys.size(); start += Prefetcher.GROUP_SIZE) {
             int end = Math.min(queuedKeys.size(), start + Prefetcher.GROUP_SIZE);
             if (!isReplaced || !keepRows(unchangedRows[start / Prefetcher.GROUP_SIZE], end - start)) {
-                applyWrites(queuedKeys.subList(start, end), queuedImages.subList(start, end), prefetcher);
+                applyWrites(start, end, prefetcher);
             }
         }
+        queuedPartitions.clear();
         queuedKeys.clear();
         queuedImages.clear();
     }
@@ -136,6 +156,7 @@ final class StoredTable {
         return IntStream.range(0, rows.length)
                 .filter(write -> rows[write] != KeyIndex.NOT_FOUND
                         && index.getAddress(rows[write]) != ABSENT
+                        && partitions.getInt(rows[write]) == queuedPartitions.getInt(start + write)
                         && Arrays.equals(readImage(rows[write]), images.get(write)))
                 .map(write -> rows[write])
                 .toArray();
@@ -150,7 +171,9 @@ final class StoredTable {
         return true;
     }
 
-    private void applyWrites(List<byte @Nullable []> keys, List<byte @Nullable []> images, Prefetcher prefetcher) {
+    private void applyWrites(int start, int end, Prefetcher prefetcher) {
+        List<byte @Nullable []> keys = queuedKeys.subList(start, end);
+        List<byte @Nullable []> images = queuedImages.subList(start, end);
         for (int write = 0; write < keys.size(); write++) {
             byte[] image = images.get(write);
             if (image != null) {
@@ -165,15 +188,17 @@ final class StoredTable {
             byte[] image = images.get(write);
             // An earlier write of the group may have added the key.
             int row = rows[write] == KeyIndex.NOT_FOUND ? index.findId(key) : rows[write];
+            int partition = queuedPartitions.getInt(start + write);
             if (image != null) {
-                writeImage(row == KeyIndex.NOT_FOUND ? index.addId(key) : row, image);
-            } else if (row != KeyIndex.NOT_FOUND) {
+                writeImage(row == KeyIndex.NOT_FOUND ? index.addId(key) : row, partition, image);
+            } else if (row != KeyIndex.NOT_FOUND && partitions.getInt(row) == partition) {
                 deletedRows.add(row);
             }
         }
     }
 
-    private void writeImage(int row, byte[] image) {
+    private void writeImage(int row, int partition, byte[] image) {
+        setPartition(row, partition);
         deletedRows.remove(row);
         long oldAddress = index.getAddress(row);
         long horizon = storage.getPosition().horizon() + 1;
@@ -183,10 +208,23 @@ final class StoredTable {
         }
     }
 
-    void deleteAllRows() {
+    void deletePartitions(IntSet deletedPartitions) {
         isReplaced = true;
-        for (int row = 0; row < getRowLimit(); row++) {
-            deletedRows.add(row);
+        int[] block = new int[SCANNED_BLOCK_COUNT << BLOCK_SHIFT];
+        int lastPartition = 0;
+        boolean isDeleted = deletedPartitions.contains(0);
+        for (int firstRow = 0; firstRow < getRowLimit(); firstRow += block.length) {
+            int rowCount = Math.min(block.length, getRowLimit() - firstRow);
+            partitions.copyInts(firstRow, rowCount, block);
+            for (int offset = 0; offset < rowCount; offset++) {
+                if (block[offset] != lastPartition) {
+                    lastPartition = block[offset];
+                    isDeleted = deletedPartitions.contains(lastPartition);
+                }
+                if (isDeleted) {
+                    deletedRows.add(firstRow + offset);
+                }
+            }
         }
     }
 

@@ -59,6 +59,7 @@ public final class Ledger {
     private final BatchWindow window;
     private final MembershipLog log;
     private final Schema schema;
+    private final RowImages images;
     private final SharedRowStore sharedRows;
 
     private final List<Slices.LayoutHorizons> layoutHorizons;
@@ -90,7 +91,8 @@ public final class Ledger {
         this.directory = directory;
         this.options = options;
         schema = slices.getDefinition().getOfficeSchema();
-        sharedRows = new SharedRowStore(schema, slices.getImages(), options);
+        images = slices.getImages();
+        sharedRows = new SharedRowStore(schema, images, options);
         window = new BatchWindow(
                 new Batch(position, ChangeSet.EMPTY, options.nanoClock().getAsLong()), options.windowRetention());
         log = new MembershipLog(
@@ -108,7 +110,8 @@ public final class Ledger {
         readLock = predecessor.readLock;
         directory = predecessor.directory;
         options = predecessor.options;
-        sharedRows = new SharedRowStore(schema, slices.getImages(), options);
+        images = slices.getImages();
+        sharedRows = new SharedRowStore(schema, images, options);
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
@@ -259,7 +262,7 @@ public final class Ledger {
     }
 
     public RowImages getImages() {
-        return slices.getImages();
+        return images;
     }
 
     /** Returns the age of the first horizon after {@code position}, or 0 if there is none. */

@@ -29,7 +29,7 @@ final class Checkpointer implements AutoCloseable {
     static final String MANIFEST_FILE = "checkpoint";
     static final String TEMPORARY_FILE = "checkpoint.tmp";
     static final String PAGE_FILE = "pages";
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private final Path directory;
     private final PagedMemory memory;

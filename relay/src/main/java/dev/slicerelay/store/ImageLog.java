@@ -3,6 +3,7 @@ package dev.slicerelay.store;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.Table;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * is never reused. Reads are lock-free, appends and {@link #setLive} are thread-safe,
  * and the other methods belong to the writer thread.
  */
-final class ImageLog implements RowImages, AutoCloseable {
+final class ImageLog implements AutoCloseable {
     private static final int MIN_SEGMENT_BYTES = 64 << 10;
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
@@ -44,6 +45,7 @@ final class ImageLog implements RowImages, AutoCloseable {
 
     private volatile @Nullable MalformedDataException damage;
 
+    private volatile ImageView view = new ImageView(this);
     private int lastNumber;
 
     private long discardedBytes;
@@ -56,13 +58,16 @@ final class ImageLog implements RowImages, AutoCloseable {
         return ((long) segment.number << 32) | offset;
     }
 
-    @Override
-    public byte[] readImage(long address) {
-        return readRecord(address).payload();
+    /** Returns the images in the current layouts. */
+    ImageView getView() {
+        return view;
     }
 
-    @Override
-    public int getStoredBytes(long address) {
+    void changeLayout(int owner, Table previous, Table next) {
+        view = getView().changeLayout(owner, previous, next);
+    }
+
+    int getStoredBytes(long address) {
         try {
             return getSegment(address).getFrameBytes((int) address);
         } catch (InternalError | MalformedDataException e) {
@@ -71,23 +76,7 @@ final class ImageLog implements RowImages, AutoCloseable {
         }
     }
 
-    @Override
-    public int getRowId(long address) {
-        return readRecord(address).row();
-    }
-
-    @Override
-    public long getChangedHorizon(long address) {
-        return readRecord(address).changedHorizon();
-    }
-
-    @Override
-    public long getCreatedHorizon(long address) {
-        return readRecord(address).createdHorizon();
-    }
-
-    @Override
-    public void prefetchImages(long[] addresses) {
+    void prefetchImages(long[] addresses) {
         // The look-ups have a loop of their own, because their mispredicted branches would serialize the loads.
         LogSegment[] owners = new LogSegment[addresses.length];
         Arrays.setAll(owners, index -> segments.get((int) (addresses[index] >>> 32)));
@@ -232,6 +221,7 @@ final class ImageLog implements RowImages, AutoCloseable {
         List<LogSegment> needed = getSegments().stream()
                 .filter(segment -> segment.lastNeededHorizon == Long.MAX_VALUE)
                 .toList();
+        view.writeState(output);
         output.writeVarint(lastNumber);
         output.writeList(needed, segment -> segment.writeState(output));
         return needed.stream().collect(Collectors.toMap(segment -> segment.path, segment -> segment.usedBytes));
@@ -240,6 +230,7 @@ final class ImageLog implements RowImages, AutoCloseable {
     /** Opens the segments that {@link #writeState} described, and returns the same result. */
     Map<Path, Integer> readState(ByteReader input) throws IOException {
         Map<Path, Integer> files = new HashMap<>();
+        view = ImageView.readState(this, input);
         lastNumber = (int) input.readVarint();
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             LogSegment segment = LogSegment.readState(directory, input);

@@ -1,13 +1,12 @@
 package dev.slicerelay.store;
 
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndex {
     public static final int NOT_FOUND = -1;
 
-    private static final int CONVERTED_IDS_PER_TASK = 1 << 16;
     private static final long HAS_ROW = 1L << 63;
     private static final long KEY_ONLY = 1L << 62;
     private static final long QUEUED = 1L << 61;
@@ -135,8 +133,10 @@ public final class KeyIndex {
 
     public byte[] readKey(int id) {
         long entry = entries.getLong(id);
-        byte[] payload = log.readImage(entry & ADDRESS_MASK);
-        return (entry & KEY_ONLY) != 0 ? payload : keyExtractor.apply(payload);
+        LogRecord record = log.readRecord(entry & ADDRESS_MASK);
+        return (entry & KEY_ONLY) != 0
+                ? record.payload()
+                : keyExtractor.apply(log.getView().getImage(record));
     }
 
     /** Returns the id of {@code key}, and creates one without a row if there is none. */
@@ -144,7 +144,7 @@ public final class KeyIndex {
         int id = findId(key);
         if (id == NOT_FOUND) {
             id = addId(key);
-            entries.setLong(id, KEY_ONLY | log.appendRecord(new LogRecord(owner, id, 0, 0, key)));
+            entries.setLong(id, KEY_ONLY | log.appendRecord(new LogRecord(owner, 0, id, 0, 0, key)));
         }
         return id;
     }
@@ -161,8 +161,8 @@ public final class KeyIndex {
         return (int) hash;
     }
 
-    /** Adds rows that cannot be found until {@link #finishLoad}. Thread-safe. */
-    public void loadRows(List<byte[]> keys, List<byte[]> images) {
+    /** Adds rows that cannot be found until {@link #finishLoad}, and returns the first of their consecutive ids. Thread-safe. */
+    public int loadRows(List<byte[]> keys, List<byte[]> images) {
         long[] hashes = new long[keys.size()];
         for (int index = 0; index < hashes.length; index++) {
             hashes[index] = hashKey(keys.get(index));
@@ -175,13 +175,15 @@ public final class KeyIndex {
             }
             rowCount.getAndAdd(hashes.length);
         }
-        long[] addresses =
-                log.loadRecords(images.size(), index -> new LogRecord(owner, firstId + index, 0, 0, images.get(index)));
+        int layoutVersion = log.getView().getLayoutVersion(owner);
+        long[] addresses = log.loadRecords(
+                images.size(), index -> new LogRecord(owner, layoutVersion, firstId + index, 0, 0, images.get(index)));
         synchronized (entries) {
             for (int index = 0; index < addresses.length; index++) {
                 entries.setLong((long) firstId + index, HAS_ROW | addresses[index]);
             }
         }
+        return firstId;
     }
 
     public void finishLoad() {
@@ -205,53 +207,28 @@ public final class KeyIndex {
 
     /** Stores a version of the row from {@code horizon}, or returns false if the row already has this image. */
     public boolean writeImage(int id, byte[] image, long horizon) {
+        ImageView view = log.getView();
         long createdHorizon = horizon;
         if (getAddress(id) == RowImages.ABSENT) {
             rowCount.getAndAdd(1);
         } else {
             LogRecord current = log.readRecord(getAddress(id));
-            if (Arrays.equals(current.payload(), image)) {
+            if (Arrays.equals(view.getImage(current), image)) {
                 return false;
             }
             createdHorizon = current.createdHorizon();
         }
-        replaceAddress(id, log.appendRecord(new LogRecord(owner, id, horizon, createdHorizon, image)));
+        replaceAddress(
+                id,
+                log.appendRecord(
+                        new LogRecord(owner, view.getLayoutVersion(owner), id, horizon, createdHorizon, image)));
         entries.setLong(id, (entries.getLong(id) & ~KEY_ONLY) | HAS_ROW);
         return true;
     }
 
-    /** Replaces each image, also the last one of a deleted row, with one that has the same key and horizons. */
-    public void convertImages(Supplier<UnaryOperator<byte[]>> converters) {
-        ParallelTasks.runTasks(
-                Math.ceilDiv(getIdLimit(), CONVERTED_IDS_PER_TASK),
-                task -> convertRange(task * CONVERTED_IDS_PER_TASK, converters.get()));
-    }
-
-    private void convertRange(int firstId, UnaryOperator<byte[]> converter) {
-        long[] oldAddresses;
-        synchronized (entries) {
-            oldAddresses = LongStream.range(firstId, Math.min(getIdLimit(), (long) firstId + CONVERTED_IDS_PER_TASK))
-                    .map(entries::getLong)
-                    .filter(entry -> (entry & ADDRESS_MASK) != 0 && (entry & KEY_ONLY) == 0)
-                    .map(entry -> entry & ADDRESS_MASK)
-                    .toArray();
-        }
-        int[] ids = new int[oldAddresses.length];
-        long[] addresses = log.loadRecords(ids.length, index -> {
-            LogRecord record = log.readRecord(oldAddresses[index]);
-            ids[index] = record.row();
-            return new LogRecord(
-                    owner,
-                    record.row(),
-                    record.changedHorizon(),
-                    record.createdHorizon(),
-                    converter.apply(record.payload()));
-        });
-        synchronized (entries) {
-            for (int index = 0; index < ids.length; index++) {
-                replaceAddress(ids[index], addresses[index]);
-            }
-        }
+    /** Makes later reads and writes use the layout of {@code next}, which has the key of {@code previous}. No image is rewritten. */
+    public void changeLayout(Table previous, Table next) {
+        log.changeLayout(owner, previous, next);
     }
 
     /** Returns a row to the version that it had at the start of the batch. */

@@ -3,6 +3,9 @@ package dev.slicerelay.store;
 /**
  * Immutable row versions by address. Thread-safe and lock-free. An address stays readable until the horizons at which
  * it was current are released. Damaged data fails with {@link dev.slicerelay.model.MalformedDataException}.
+ *
+ * <p>An instance belongs to one schema. It returns every version that was written until the next change of the columns in that
+ * schema's layouts, also after the change.
  */
 public interface RowImages {
     /** The address of a row that does not exist. */

@@ -197,8 +197,9 @@ public final class Storage implements AutoCloseable {
         return memory;
     }
 
+    /** Returns the images in the tables' current layouts. */
     public RowImages getImages() {
-        return log;
+        return log.getView();
     }
 
     public SetStore getSets() {
