@@ -45,6 +45,17 @@ final class DecodingPipeline {
         }
     }
 
+    /** Adds tuples to a batch that has spilled, on the caller's thread. Calls of this method may overlap. */
+    void addBlock(List<JournalTuple> block) throws IOException {
+        DecodedBlock decoded = prepareBlock(decoder.copyDecoder().decodeTuples(block, copySkippedTables()), true);
+        addRecords(decoded.records());
+        batch.changes().addPartitionedImages(decoded.partitionedImages());
+    }
+
+    private synchronized BitSet copySkippedTables() {
+        return (BitSet) batch.unreadableTables().clone();
+    }
+
     void finishBatch() throws IOException {
         drainBlocks(0);
         addRecords(decoder.decodeTuples(tuples, batch.unreadableTables()));
@@ -54,7 +65,7 @@ final class DecodingPipeline {
     private void submitBlock() {
         List<JournalTuple> block = tuples;
         RecordDecoder blockDecoder = decoder.copyDecoder();
-        BitSet skippedTables = (BitSet) batch.unreadableTables().clone();
+        BitSet skippedTables = copySkippedTables();
         boolean isSpilled = batch.changes().isSpilled();
         pendingBlocks.add(new PendingBlock(
                 CompletableFuture.supplyAsync(
@@ -87,7 +98,7 @@ final class DecodingPipeline {
         }
     }
 
-    private void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
+    private synchronized void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
         for (RecordDecoder.ChangeRecord record : records) {
             if (record.oldImage() != null) {
                 batch.changes().addImage(record.table(), record.oldImage(), -1);

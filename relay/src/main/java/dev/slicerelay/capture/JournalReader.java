@@ -57,6 +57,42 @@ final class JournalReader {
      */
     void readBatches(Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
             throws SQLException, IOException {
+        List<Horizon> remaining = horizons;
+        while (remaining.size() > 1) {
+            int largeIndex = JournalScan.findLargeBatch(connection, remaining).orElse(remaining.size());
+            if (largeIndex > 1) {
+                streamBatches(connection, remaining.subList(0, largeIndex), skippedTables, consumer);
+            }
+            if (largeIndex < remaining.size()) {
+                scanBatch(
+                        connection,
+                        remaining.get(largeIndex - 1),
+                        createBatch(remaining.get(largeIndex), skippedTables),
+                        consumer);
+            }
+            remaining = remaining.subList(largeIndex, remaining.size());
+        }
+    }
+
+    private JournalBatch createBatch(Horizon end, BitSet skippedTables) {
+        return new JournalBatch(
+                end, new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet) skippedTables.clone());
+    }
+
+    private void scanBatch(Connection connection, Horizon start, JournalBatch batch, BatchConsumer consumer)
+            throws SQLException, IOException {
+        try (NetChange changes = batch.changes()) {
+            changes.spillCounts();
+            new JournalScan(start, batch.horizon(), new DecodingPipeline(decoder, batch)::addBlock)
+                    .scanTuples(source, connection);
+            requireCoverage(connection, start.position(), batch.horizon().position());
+            consumer.acceptBatch(batch);
+        }
+    }
+
+    private void streamBatches(
+            Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
+            throws SQLException, IOException {
         // The executor closes first, which waits for its task.
         try (GroupReader reader = new GroupReader(connection, horizons, skippedTables);
                 ExecutorService executor = Executors.newSingleThreadExecutor(
@@ -140,9 +176,7 @@ final class JournalReader {
 
             long groupBytes = 0;
             while (hasNextGroup() && groupBytes < MIN_GROUP_BYTES) {
-                JournalBatch batch = new JournalBatch(
-                        horizons.get(++lastBatchIndex), new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet)
-                                skippedTables.clone());
+                JournalBatch batch = createBatch(horizons.get(++lastBatchIndex), skippedTables);
                 openBatches.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
                 while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {

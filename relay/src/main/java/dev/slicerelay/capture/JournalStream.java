@@ -21,9 +21,15 @@ final class JournalStream {
     private int headerBytes = COPY_HEADER_BYTES;
 
     JournalStream(Connection connection, List<Horizon> horizons) throws SQLException {
-        String query = formatQuery(
-                formatSnapshots(horizons.subList(0, horizons.size() - 1)),
-                formatSnapshots(horizons.subList(1, horizons.size())));
+        this(
+                connection,
+                formatQuery(
+                        formatSnapshots(horizons.subList(0, horizons.size() - 1)),
+                        formatSnapshots(horizons.subList(1, horizons.size()))));
+    }
+
+    /** {@code query} has the columns of a {@link JournalTuple}. */
+    JournalStream(Connection connection, String query) throws SQLException {
         copy = connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
@@ -41,6 +47,10 @@ final class JournalStream {
 
     private static String formatSnapshots(List<Horizon> horizons) {
         return horizons.stream().map(Horizon::snapshot).collect(Collectors.joining("\",\"", "'{\"", "\"}'"));
+    }
+
+    boolean isActive() {
+        return copy.isActive();
     }
 
     /** Returns null at the end. The server sends one tuple of binary COPY per message. */

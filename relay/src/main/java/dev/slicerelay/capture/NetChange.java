@@ -108,7 +108,7 @@ final class NetChange implements Closeable {
         return entries;
     }
 
-    /** Adds a result of {@link #partitionImages}, which must be empty unless {@link #isSpilled}. */
+    /** Adds a result of {@link #partitionImages}, which must be empty unless {@link #isSpilled}. Calls may overlap. */
     void addPartitionedImages(Int2ObjectMap<SpillFile.EncodedEntries> entries) throws IOException {
         for (Int2ObjectMap.Entry<SpillFile.EncodedEntries> entry : entries.int2ObjectEntrySet()) {
             partitions.get(entry.getIntKey()).appendEntries(entry.getValue());
@@ -214,7 +214,8 @@ final class NetChange implements Closeable {
         counts.clear();
     }
 
-    private void spillCounts() throws IOException {
+    /** Moves the images so far, and all later ones, to files. */
+    void spillCounts() throws IOException {
         while (partitions.size() < PARTITION_COUNT) {
             partitions.add(new SpillFile(spillDirectory));
         }

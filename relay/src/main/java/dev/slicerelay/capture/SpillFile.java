@@ -51,7 +51,7 @@ final class SpillFile implements Closeable {
         finishEntries(1);
     }
 
-    void appendEntries(EncodedEntries entries) throws IOException {
+    synchronized void appendEntries(EncodedEntries entries) throws IOException {
         block.writeRaw(entries.output.getArray(), 0, entries.output.size());
         finishEntries(entries.entryCount);
     }

@@ -8,26 +8,17 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Copies relations at a pinned horizon, in ranges of pages that several connections read in parallel. */
 final class TableCopier {
-    private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
-    private static final int MAX_CONNECTIONS = 16;
+
     private static final long PAGES_PER_RANGE = 2048;
     private static final int BLOCK_BYTES = 256 << 10;
 
     private final Source source;
     private final PinnedHorizon pinned;
-    private final Queue<PageRange> ranges = new ConcurrentLinkedQueue<>();
+    private final List<PageRange> ranges = new ArrayList<>();
     private long totalPageCount;
 
     @FunctionalInterface
@@ -99,63 +90,13 @@ final class TableCopier {
                 .sorted(Comparator.comparingDouble(
                         range -> (double) range.firstPage() / range.relation().pageCount()))
                 .toList();
-        ranges.clear();
-        ranges.addAll(interleaved);
-        long connectionCount = Math.min(
-                Math.min(MAX_CONNECTIONS, Runtime.getRuntime().availableProcessors()),
-                Math.ceilDiv(totalPageCount, PAGES_PER_RANGE));
         String importScript = pinned.exportSnapshot();
-        try (ExecutorService executor = Executors.newThreadPerTaskExecutor(
-                Thread.ofPlatform().name("copy-", 1).factory())) {
-            List<Future<?>> workers = new ArrayList<>();
-            for (long index = 1; index < connectionCount; index++) {
-                workers.add(executor.submit(() -> {
-                    runWorker(importScript, consumer);
-                    return true;
-                }));
-            }
-            copyRanges(pinned.getConnection(), consumer);
-            for (Future<?> worker : workers) {
-                worker.get();
-            }
-            requireUnchangedTypes();
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof SQLException cause) {
-                throw new SQLException(cause.getMessage(), cause.getSQLState(), e);
-            }
-            throw new IllegalStateException(e.getMessage(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException("the table copy was interrupted", e);
-        }
-    }
-
-    /** A worker that gets no connection or no lock leaves its share to the others. */
-    private void runWorker(String importScript, BlockConsumer consumer) throws SQLException {
-        boolean started = false;
-        try (Connection connection = CaptureConnections.openSnapshotConnection(source)) {
-            pinned.getWatchdog().addSession(connection);
-            Sql.executeScript(connection, importScript);
-            started = true;
-            copyRanges(connection, consumer);
-        } catch (SQLException e) {
-            if (started) {
-                throw e;
-            }
-            LOG.info("Copying with one connection fewer: {}", e.getMessage());
-        }
-    }
-
-    private void copyRanges(Connection connection, BlockConsumer consumer) throws SQLException {
-        try {
-            Sql.executeScript(connection, Sql.getResource(TableCopier.class, "copy-settings.sql"));
-            for (PageRange range = ranges.poll(); range != null; range = ranges.poll()) {
-                copyRange(connection, range, consumer);
-            }
-        } finally {
-            // After a failure, this stops the other threads.
-            ranges.clear();
-        }
+        new ParallelRead<>(source, interleaved, (connection, range) -> copyRange(connection, range, consumer))
+                .readRanges(pinned.getConnection(), Math.ceilDiv(totalPageCount, PAGES_PER_RANGE), connection -> {
+                    pinned.getWatchdog().addSession(connection);
+                    Sql.executeScript(connection, importScript);
+                });
+        requireUnchangedTypes();
     }
 
     private void copyRange(Connection connection, PageRange range, BlockConsumer consumer) throws SQLException {

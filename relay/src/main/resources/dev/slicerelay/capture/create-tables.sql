@@ -100,8 +100,12 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE VIEW slicerelay.journal_tuple WITH (security_invoker) AS
-    TABLE slicerelay.journal_0 UNION ALL TABLE slicerelay.journal_1
-    UNION ALL TABLE slicerelay.journal_2 UNION ALL TABLE slicerelay.journal_3;
+    SELECT *, 0 AS segment, ctid AS tuple_id FROM slicerelay.journal_0 UNION ALL SELECT *, 1, ctid FROM slicerelay.journal_1
+    UNION ALL SELECT *, 2, ctid FROM slicerelay.journal_2 UNION ALL SELECT *, 3, ctid FROM slicerelay.journal_3;
+
+CREATE OR REPLACE VIEW slicerelay.segment_size AS
+SELECT segment, pg_relation_size('slicerelay.journal_' || segment) / current_setting('block_size')::integer AS page_count
+FROM generate_series(0, 3) segment;
 
 CREATE OR REPLACE FUNCTION slicerelay.join_parts(target_stripe bigint, is_new boolean) RETURNS text LANGUAGE plpgsql STABLE COST 1 AS $$
 BEGIN
@@ -114,7 +118,8 @@ END $$;
 CREATE OR REPLACE VIEW slicerelay.journal WITH (security_invoker) AS
 SELECT stripe, xid, relation,
     CASE WHEN part_stripe IS NULL THEN old_row ELSE slicerelay.join_parts(part_stripe, false) END AS old_row,
-    CASE WHEN part_stripe IS NULL THEN new_row ELSE slicerelay.join_parts(part_stripe, true) END AS new_row
+    CASE WHEN part_stripe IS NULL THEN new_row ELSE slicerelay.join_parts(part_stripe, true) END AS new_row,
+    segment, tuple_id
 FROM slicerelay.journal_tuple
 WHERE xid IS NOT NULL;
 

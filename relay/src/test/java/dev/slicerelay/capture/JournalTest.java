@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +109,42 @@ class JournalTest {
             }
             feed.resumeFeed();
             feed.assertCopies();
+            assertThat(feed.sink.getCommits())
+                    .map(RecordingSink.Commit::position)
+                    .isEqualTo(positions);
+        }
+    }
+
+    @Test
+    void scansLargeBatchBetweenSmallOnesWithoutTheRecordsOfOtherBatches() throws Exception {
+        database.execute("ALTER TABLE item ADD payload text");
+        try (TestFeed feed = TestFeed.start(database);
+                Connection open = feed.source.openConnection()) {
+            feed.stopFeed();
+            List<Position> positions = new ArrayList<>(List.of(feed.sink.getPosition()));
+            database.execute("INSERT INTO item VALUES (-1, 0)");
+            positions.add(Horizons.appendHorizon(feed.source));
+            open.setAutoCommit(false);
+            Sql.executeScript(open, "UPDATE public.item SET version = 7 WHERE id = -1");
+            database.execute("""
+                    INSERT INTO item SELECT id, 0, repeat(md5(id::text), 40) FROM generate_series(2, 20000) id;
+                    DELETE FROM item WHERE id > 1 AND id % 10000 <> 0""");
+            positions.add(Horizons.appendHorizon(feed.source));
+            open.setAutoCommit(true);
+            positions.add(Horizons.appendHorizon(feed.source));
+
+            List<Horizon> horizons = JournalPrefix.queryPrefix(
+                            open, positions.getFirst().horizon())
+                    .horizons();
+            assertThat(JournalScan.findLargeBatch(open, horizons)).contains(2);
+            AtomicInteger tupleCount = new AtomicInteger();
+            new JournalScan(horizons.get(1), horizons.get(2), tuples -> tupleCount.addAndGet(tuples.size()))
+                    .scanTuples(feed.source, open);
+            assertThat(tupleCount).hasValue(19_999 + 19_997);
+
+            feed.resumeFeed();
+            feed.assertCopies();
+            assertThat(feed.getRows("item")).hasSize(4);
             assertThat(feed.sink.getCommits())
                     .map(RecordingSink.Commit::position)
                     .isEqualTo(positions);
