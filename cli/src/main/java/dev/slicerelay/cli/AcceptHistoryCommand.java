@@ -1,10 +1,14 @@
 package dev.slicerelay.cli;
 
+import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,8 +29,36 @@ final class AcceptHistoryCommand extends SourceCommand {
                     "Give a copy of the source, such as a staging database, its own identity. Every token, certificate and password ends, and none is restored.")
     private boolean newInstallation;
 
+    @Option(
+            names = "--dry-run",
+            description =
+                    "Change nothing. List the rows that running offices hold and the source lacks, or has in another version.")
+    private boolean dryRun;
+
+    @Option(
+            names = "--office",
+            paramLabel = "ID",
+            description = "With --dry-run, compare only this office. Repeatable.")
+    private List<String> officeIds = new ArrayList<>();
+
     @Override
     int runCommand(Source source) throws SQLException, InterruptedException {
+        if (dryRun ? newInstallation : !officeIds.isEmpty()) {
+            throw new ConfigurationException("--office needs --dry-run, and --new-installation excludes it");
+        }
+        return dryRun ? listLostRows(source) : acceptHistory(source);
+    }
+
+    private int listLostRows(Source source) throws SQLException {
+        LostRowReport report;
+        try (Progress _ = startProgress("Comparing the offices with the source")) {
+            report = LostRowReport.readReport(source, OfficeIds.resolveIds(source, officeIds));
+        }
+        printResult(report, report.formatText());
+        return report.hasComparedOffices() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int acceptHistory(Source source) throws SQLException, InterruptedException {
         SecurityStore security = new SecurityStore(source);
         try (Progress _ = startProgress("Accepting the history")) {
             if (newInstallation) {

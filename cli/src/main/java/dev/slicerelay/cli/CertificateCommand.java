@@ -7,11 +7,12 @@ import java.sql.SQLException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "certificate",
-        description = "Show and rotate the relays' TLS certificate.",
-        subcommands = {CertificateCommand.Show.class, CertificateCommand.Rotate.class},
+        description = "Show, rotate and retire the relays' TLS certificate.",
+        subcommands = {CertificateCommand.Show.class, CertificateCommand.Rotate.class, CertificateCommand.Retire.class},
         footer = "  slicerelay certificate rotate")
 final class CertificateCommand {
     private CertificateCommand() {}
@@ -48,6 +49,30 @@ final class CertificateCommand {
                     "The new fingerprint is " + fingerprint
                             + ".\n'slicerelay token list' shows the offices that have yet to pin it.");
             return ExitCode.OK;
+        }
+    }
+
+    @Command(
+            name = "retire",
+            description = {
+                "Delete the earlier certificates and their keys, after a rotation.",
+                "It refuses while a token still pins one of them."
+            },
+            footer = "  slicerelay certificate retire")
+    static final class Retire extends SourceCommand {
+        @Option(names = "--force", description = "Also if tokens pin them. Their offices then need new token files.")
+        private boolean force;
+
+        @Override
+        int runCommand(Source source) throws SQLException {
+            Installation.requireInstalled(source);
+            int count = new SecurityStore(source).retireCertificates(force);
+            printResult(
+                    Map.of("certificateCount", count),
+                    count > 0
+                            ? "Retired " + Formats.formatCount(count, "certificate") + "."
+                            : "There is no earlier certificate; 'slicerelay certificate rotate' replaces the current one.");
+            return count > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
         }
     }
 }

@@ -21,7 +21,7 @@ public record Endpoint(String host, int port) {
                 Objects.requireNonNullElse(matcher.group(1), matcher.group(2)), Integer.parseInt(matcher.group(3)));
     }
 
-    @SuppressWarnings("AddressSelection") // An endpoint is one relay; redundancy comes from listing several.
+    @SuppressWarnings("AddressSelection") // A server binds one address.
     public InetSocketAddress resolveAddress() {
         return new InetSocketAddress(host, port);
     }

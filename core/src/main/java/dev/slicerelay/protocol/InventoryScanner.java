@@ -4,13 +4,16 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -62,6 +65,17 @@ public final class InventoryScanner implements AutoCloseable {
             hash = row.addToHash(hash, table.keyColumns().get(index));
         }
         return (int) (hash >>> (Long.SIZE - depth));
+    }
+
+    /** Reads the answer to one key scope of {@code table}: the hash of each row, by its key. */
+    public static Map<ByteBuffer, Long> readKeys(Table table, ByteReader answer) {
+        RowReader validator = RowReader.forKeys(table);
+        Map<ByteBuffer, Long> hashes = new LinkedHashMap<>();
+        for (byte[] key = answer.readBytes(); key.length > 0; key = answer.readBytes()) {
+            validator.wrap(key);
+            hashes.put(ByteBuffer.wrap(key), answer.readFixedLong());
+        }
+        return hashes;
     }
 
     public void answerQuery(InventoryQuery query, PageConsumer pages) {

@@ -1,7 +1,11 @@
 package dev.slicerelay.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
@@ -11,6 +15,7 @@ import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -54,13 +59,29 @@ public final class TlsClient {
         return fingerprint.substring(0, 16) + ".slicerelay.invalid";
     }
 
-    /** Connects and completes the handshake. {@code timeoutMillis} limits each wait for the relay. */
+    /**
+     * Completes the handshake with the first address of {@code relay} that allows it, since a network may route only IPv4 or
+     * only IPv6. {@code timeoutMillis} limits each wait for the relay.
+     */
     public FrameSocket connect(Endpoint relay, int timeoutMillis) throws IOException {
+        IOException failure = null;
+        for (InetAddress address : InetAddress.getAllByName(relay.host())) {
+            try {
+                return connectToAddress(relay, address, timeoutMillis);
+            } catch (IOException e) {
+                // A failed handshake says more than an unreachable address.
+                failure = failure == null || e instanceof SSLException ? e : failure;
+            }
+        }
+        throw requireNonNull(failure);
+    }
+
+    private FrameSocket connectToAddress(Endpoint relay, InetAddress address, int timeoutMillis) throws IOException {
         Socket socket = new Socket();
         try {
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(timeoutMillis);
-            socket.connect(relay.resolveAddress(), timeoutMillis);
+            socket.connect(new InetSocketAddress(address, relay.port()), timeoutMillis);
             SSLSocket tls =
                     (SSLSocket) context.getSocketFactory().createSocket(socket, relay.host(), relay.port(), true);
             tls.setSSLParameters(parameters);

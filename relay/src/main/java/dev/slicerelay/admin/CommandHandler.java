@@ -29,6 +29,10 @@ public final class CommandHandler implements AdminHandler {
             case CommandRequest.Explain request ->
                 operations.explainRow(request.officeId(), request.table(), request.key());
             case CommandRequest.Verify request -> operations.verifyOffice(request.officeId(), request.repair());
+            case CommandRequest.FindLostRows request -> {
+                operations.findLostRows(request.officeId(), rows -> sendRows(rows, parts));
+                yield List.of();
+            }
         };
         parts.accept(Json.formatValue(lastPart));
     }
@@ -43,6 +47,13 @@ public final class CommandHandler implements AdminHandler {
             throw new IllegalStateException("office " + officeId + " is not connected");
         }
         return List.of(officeId);
+    }
+
+    /** Sends at least one part, so that a disconnected client is noticed. */
+    private static void sendRows(List<RelayOperations.Difference> rows, Consumer<String> parts) {
+        for (int start = 0; start == 0 || start < rows.size(); start += KEYS_PER_PART) {
+            parts.accept(Json.formatValue(rows.subList(start, Math.min(rows.size(), start + KEYS_PER_PART))));
+        }
     }
 
     /** Sends the full parts, and returns the remaining keys. */

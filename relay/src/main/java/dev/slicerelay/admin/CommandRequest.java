@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(CommandRequest.CountRows.class),
     @JsonSubTypes.Type(CommandRequest.ListKeys.class),
     @JsonSubTypes.Type(CommandRequest.Explain.class),
-    @JsonSubTypes.Type(CommandRequest.Verify.class)
+    @JsonSubTypes.Type(CommandRequest.Verify.class),
+    @JsonSubTypes.Type(CommandRequest.FindLostRows.class)
 })
 sealed interface CommandRequest {
     /** Applies to every connected office if {@code officeId} is null. */
@@ -26,6 +27,8 @@ sealed interface CommandRequest {
     record Explain(String officeId, String table, List<String> key) implements CommandRequest {}
 
     record Verify(String officeId, boolean repair) implements CommandRequest {}
+
+    record FindLostRows(String officeId) implements CommandRequest {}
 
     /** One element of the answer to {@link CountRows}. */
     record TableCount(String table, long rowCount) {}

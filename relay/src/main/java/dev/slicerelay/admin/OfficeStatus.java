@@ -100,6 +100,11 @@ public record OfficeStatus(
         return parkedCount + heldCount + retainedCount;
     }
 
+    /** Returns whether the office is running, or may be between two attempts at relays that are not ready. */
+    public boolean hasRecentContact() {
+        return running || (relay != null && silenceMillis < PublishedState.OfficeRow.RETRY_TIMEOUT_MILLIS);
+    }
+
     boolean mayBeInHandover() {
         return state == State.DISCONNECTED && silenceMillis < HANDOVER_TIMEOUT_MILLIS;
     }

@@ -38,7 +38,7 @@ final class PublishedState {
             long ageMillis,
             long lagAgeMillis) {
         /** An office that fails or is refused connects again within 30 seconds. */
-        private static final long RETRY_TIMEOUT_MILLIS = 40_000;
+        static final long RETRY_TIMEOUT_MILLIS = 40_000;
 
         /** Returns whether the office is connected, or between two attempts that fail or are refused. */
         boolean isRunning() {

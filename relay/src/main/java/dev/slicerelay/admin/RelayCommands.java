@@ -17,6 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -56,6 +60,35 @@ public final class RelayCommands {
     public RelayOperations.Verification verifyOffice(String officeId, boolean repair) throws IOException {
         return requestFromOffice(
                 officeId, new CommandRequest.Verify(officeId, repair), RelayOperations.Verification.class);
+    }
+
+    /** See {@link RelayOperations#findLostRows}. It asks every running relay, since a refused office connects to any of them. */
+    public List<RelayOperations.Difference> findLostRows(String officeId) throws IOException {
+        List<Callable<List<RelayOperations.Difference>>> requests = new ArrayList<>();
+        for (RelayStatus relay : fleet.relays()) {
+            if (relay.state() == RelayStatus.State.READY || relay.state() == RelayStatus.State.NOT_READY) {
+                requests.add(() -> {
+                    List<RelayOperations.Difference> rows = new ArrayList<>();
+                    sendRequest(
+                            List.of(relay.address()),
+                            new CommandRequest.FindLostRows(officeId),
+                            part -> rows.addAll(List.of(Json.parseValue(part, RelayOperations.Difference[].class))));
+                    return rows;
+                });
+            }
+        }
+        if (requests.isEmpty()) {
+            throw new IOException("this command needs a running relay, and there is none");
+        }
+        // An interrupt closes the socket of a virtual thread, which ends the other requests.
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            return executor.invokeAny(requests);
+        } catch (ExecutionException e) {
+            throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while comparing office " + officeId, e);
+        }
     }
 
     /** See {@link RelayOperations#countLedgerRows}. */

@@ -61,4 +61,10 @@ public interface RelayOperations {
 
     /** Compares a connected office with this relay, and this relay with the source. */
     Verification verifyOffice(String officeId, boolean repair);
+
+    /**
+     * Waits for the office's next connection, and reports the rows that it holds and its slice at the source lacks or has in
+     * another version. It changes neither side. {@code parts} may throw to cancel the search.
+     */
+    void findLostRows(String officeId, Consumer<List<Difference>> parts);
 }

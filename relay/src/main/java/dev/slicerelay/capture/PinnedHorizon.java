@@ -1,6 +1,5 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
@@ -13,8 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
@@ -136,11 +133,7 @@ public final class PinnedHorizon {
         return connection;
     }
 
-    /** Streams the images of the rows of {@code fromClause}, which has the form that {@link RowStream} needs. */
-    public void streamRows(int table, Function<Column, String> valueOf, String fromClause, Consumer<byte[]> images)
-            throws SQLException {
-        RowStream.streamRows(connection, definition.schema(), table, valueOf, fromClause, images);
-    }
+    
 
     /** Makes later calls refer to {@code definitionId}, or throws a conflict unless that is the active or the pending one. */
     void selectDefinition(long definitionId) throws SQLException {

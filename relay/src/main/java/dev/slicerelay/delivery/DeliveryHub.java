@@ -30,6 +30,9 @@ public final class DeliveryHub implements SessionAcceptor {
     /** As {@link #sessions}, for suspended tokens. These sessions neither replace the office's own nor are reported. */
     private final Map<String, Session> suspendedSessions = new ConcurrentSkipListMap<>();
 
+    /** The requests for the next connection of an office. */
+    private final Map<String, CompletableFuture<InspectionSession>> inspectionRequests = new ConcurrentSkipListMap<>();
+
     private volatile BiConsumer<Position, Set<String>> officeListener = (_, _) -> {};
 
     public DeliveryHub(DeliveryRuntime runtime, DeliveryOptions options, SessionObserver observer) {
@@ -111,6 +114,13 @@ public final class DeliveryHub implements SessionAcceptor {
 
     @Override
     public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
+        CompletableFuture<InspectionSession> request = inspectionRequests.get(hello.officeId());
+        if (request != null
+                && grant.scope() != Grant.Scope.SUSPENDED
+                && hello.availability() == Message.Hello.Availability.AVAILABLE
+                && request.complete(new InspectionSession(link, hello, runtime.createId()))) {
+            return request.join();
+        }
         boolean suspended = grant.scope() == Grant.Scope.SUSPENDED;
         Map<String, Session> registry = suspended ? suspendedSessions : sessions;
         Session session = new Session(
@@ -133,6 +143,18 @@ public final class DeliveryHub implements SessionAcceptor {
                 .filter(session -> !session.isClosed())
                 .map(Session::getStatus)
                 .toList();
+    }
+
+    /** Ends the office's session, and takes its next connection. The caller cancels the result or closes its value. */
+    public CompletableFuture<InspectionSession> requestInspection(String officeId) {
+        CompletableFuture<InspectionSession> request = new CompletableFuture<>();
+        inspectionRequests.put(officeId, request);
+        var _ = request.whenComplete((_, _) -> inspectionRequests.remove(officeId, request));
+        Session session = sessions.get(officeId);
+        if (session != null) {
+            session.terminate(Message.Rejection.Reason.UNAVAILABLE, "an operator has requested an inspection");
+        }
+        return request;
     }
 
     /** Asks the office to retry its exceptions, or returns false if it is not connected. */

@@ -10,6 +10,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryQuery.Scope;
+import dev.slicerelay.protocol.InventoryScanner;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -76,7 +76,7 @@ final class TableComparison {
     /** Reads the answer to {@code scope}, which is {@link Scope#forTable} at first, and returns the scopes that follow. */
     List<PendingScope> processAnswer(Scope scope, ByteReader answer) {
         if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
-            compareKeys(scope, readKeys(answer));
+            compareKeys(scope, InventoryScanner.readKeys(table, answer));
             return List.of();
         }
         if (leafDigests == null) {
@@ -180,16 +180,6 @@ final class TableComparison {
                     firstBuckets[index],
                     storage.writeBytes(partitions.get(index).toByteArray()));
         }
-    }
-
-    private Map<ByteBuffer, Long> readKeys(ByteReader answer) {
-        RowReader validator = RowReader.forKeys(table);
-        Map<ByteBuffer, Long> hashes = new LinkedHashMap<>();
-        for (byte[] key = answer.readBytes(); key.length > 0; key = answer.readBytes()) {
-            validator.wrap(key);
-            hashes.put(ByteBuffer.wrap(key), answer.readFixedLong());
-        }
-        return hashes;
     }
 
     private void compareKeys(Scope scope, Map<ByteBuffer, Long> remoteHashes) {

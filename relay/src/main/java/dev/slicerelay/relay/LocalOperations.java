@@ -15,6 +15,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,12 +29,14 @@ final class LocalOperations implements RelayOperations {
     private final Replica replica;
     private final DeliveryHub hub;
     private final OfficeVerifier verifier;
+    private final LostRowFinder lostRows;
 
-    LocalOperations(Source source, Replica replica, DeliveryHub hub, Runnable requestRebuild) {
+    LocalOperations(Source source, Replica replica, DeliveryHub hub, Runnable requestRebuild, Path spillDirectory) {
         this.source = source;
         this.replica = replica;
         this.hub = hub;
         verifier = new OfficeVerifier(source, hub, requestRebuild);
+        lostRows = new LostRowFinder(source, hub, spillDirectory);
     }
 
     @Override
@@ -110,6 +113,15 @@ final class LocalOperations implements RelayOperations {
     @Override
     public Verification verifyOffice(String officeId, boolean repair) {
         return verifier.verifyOffice(requireContents(), officeId, repair);
+    }
+
+    @Override
+    public void findLostRows(String officeId, Consumer<List<Difference>> parts) {
+        try {
+            lostRows.findLostRows(officeId, parts);
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot compute the slice at the source: " + e.getMessage(), e);
+        }
     }
 
     private static void scanLedger(

@@ -107,7 +107,12 @@ public final class RelayNode implements AutoCloseable {
                         options.dataDirectory().resolve(SPILL_DIRECTORY))));
         ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
-        RelayOperations operations = new LocalOperations(source, replica, hub, feed::requestRebuild);
+        RelayOperations operations = new LocalOperations(
+                source,
+                replica,
+                hub,
+                feed::requestRebuild,
+                options.dataDirectory().resolve(SPILL_DIRECTORY));
         addResource(RelayServer.start(options.listen(), authenticator, hub, new CommandHandler(operations)));
         if (options.http() != null) {
             addResource(

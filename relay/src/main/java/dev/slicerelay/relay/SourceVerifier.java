@@ -1,6 +1,7 @@
 package dev.slicerelay.relay;
 
 import dev.slicerelay.capture.PinnedHorizon;
+import dev.slicerelay.capture.SourceSlice;
 import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.SliceView;
@@ -8,11 +9,11 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.SliceQuery;
+import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 
 /** Compares a relay's slice with the one that SQL computes at the source, at the same horizon. */
 final class SourceVerifier {
@@ -46,24 +47,10 @@ final class SourceVerifier {
                         + " was created or deleted, during the verification; retry");
             }
             ledger.detachView(view);
-            SliceQuery query = SliceQuery.evaluate(pinned.getConnection(), pinned.getDefinition(), officeId);
+            RowSource rows = SourceSlice.evaluateSlice(pinned.getConnection(), pinned.getDefinition(), officeId);
             DifferenceReport report = new DifferenceReport(view);
-            ledger.compareRows(view, (table, consumer) -> scanTable(pinned, query, table, consumer), report);
+            ledger.compareRows(view, rows, report);
             return report;
-        }
-    }
-
-    private static void scanTable(PinnedHorizon pinned, SliceQuery query, int table, Consumer<Row> consumer) {
-        RowReader reader =
-                new RowReader(pinned.getDefinition().schema().getTable(table).columns());
-        try {
-            pinned.streamRows(
-                    table,
-                    query::formatValue,
-                    query.getFromClause(table),
-                    image -> consumer.accept(reader.wrap(image)));
-        } catch (SQLException e) {
-            throw new IllegalStateException("cannot read the slice at the source: " + e.getMessage(), e);
         }
     }
 

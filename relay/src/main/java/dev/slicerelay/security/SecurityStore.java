@@ -80,6 +80,30 @@ public final class SecurityStore {
         }
     }
 
+    /**
+     * Deletes every certificate but the current one, and returns their number. Unless {@code force} is set, it throws {@link
+     * ConfigurationException} while a token pins one of them.
+     */
+    public int retireCertificates(boolean force) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return CredentialTables.runLocked(connection, () -> {
+                Credentials stored = CredentialTables.readCredentials(connection);
+                String fingerprint = stored.settings().getFingerprint();
+                List<String> officeIds = stored.tokens().values().stream()
+                        .filter(token -> !token.secret().fingerprint().equals(fingerprint))
+                        .map(Credential::officeId)
+                        .distinct()
+                        .toList();
+                if (!force && !officeIds.isEmpty()) {
+                    throw new ConfigurationException(
+                            "tokens of these offices still pin an earlier certificate: " + String.join(", ", officeIds)
+                                    + ". Wait until they have connected, revoke unused tokens, or add --force and give them new token files");
+                }
+                return Sql.executeUpdate(connection, CredentialTables.getSql("retire-identities.sql"));
+            });
+        }
+    }
+
     /** Replaces the administrator's password and the command secret, and returns the password. */
     public String rotateAdminPassword() throws SQLException {
         String password = generateSecret();

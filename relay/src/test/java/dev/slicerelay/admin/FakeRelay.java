@@ -101,6 +101,11 @@ public final class FakeRelay implements RelayOperations {
     }
 
     @Override
+    public void findLostRows(String officeId, Consumer<List<Difference>> parts) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Verification verifyOffice(String officeId, boolean repair) {
         return new Verification(1, 0, List.of(), false);
     }

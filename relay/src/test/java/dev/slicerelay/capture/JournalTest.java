@@ -291,7 +291,9 @@ class JournalTest {
                 RowReader reader = new RowReader(
                         pinned.getDefinition().schema().getTable(0).columns());
                 List<Long> versions = new ArrayList<>();
-                pinned.streamRows(
+                RowStream.streamRows(
+                        pinned.getConnection(),
+                        pinned.getDefinition().schema(),
                         0,
                         Column::name,
                         "public.item member WHERE true",

@@ -82,6 +82,8 @@ class CredentialsTest {
         cluster.runCommand("certificate", "rotate").requireSuccess();
         fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
         fixture.awaitExactSlices();
+        assertThat(cluster.runCommand("certificate", "retire").stderr())
+                .containsPattern("earlier certificate: (1, )?2");
         stopped.start();
         String pendingCount = "SELECT count(*) FROM slicerelay.credential WHERE rotation_nonce IS NOT NULL"
                 + " OR fingerprint = '" + oldToken.fingerprint() + "'";
@@ -90,8 +92,8 @@ class CredentialsTest {
         assertThat(connected.readLog()).containsOnlyOnce("connected to relay");
         assertThat(readToken(connected).secret()).isNotEqualTo(oldToken.secret());
         assertThat(readToken(stopped).fingerprint()).isNotEqualTo(oldToken.fingerprint());
-        fixture.commitSql(
-                "DELETE FROM slicerelay.tls_identity WHERE generation = 1;" + DocumentSchema.UPDATE_BOTH_OFFICES);
+        cluster.runCommand("certificate", "retire").requireSuccess();
+        fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
         cluster.getNodes().forEach(NodeProcess::restart);
         fixture.awaitExactSlices();
 
@@ -99,6 +101,14 @@ class CredentialsTest {
         connected.restart();
         Polling.waitUntil(
                 "a refusal of the relay", TIMEOUT, () -> connected.readLog().contains("wrong relay identity"));
+
+        assertThat(cluster.runHelperCommand("certificate", "retire").exitStatus())
+                .isOne();
+        cluster.runHelperCommand("certificate", "rotate").requireSuccess();
+        assertThat(cluster.runHelperCommand("certificate", "retire").exitStatus())
+                .isEqualTo(2);
+        assertThat(cluster.runHelperCommand("certificate", "retire", "--force").requireSuccess())
+                .contains("1 certificate");
     }
 
     private Token readToken(OfficeProcess office) {

@@ -111,6 +111,8 @@ class OfficeClosureTest {
     void newTokenReplacesOnlySuspendedOne() throws IOException {
         closeOfficeFor("25 hours");
         fixture.awaitExactSlices();
+        assertThat(fixture.readJson("token", "list").findValuesAsText("officeExists"))
+                .containsExactly("true", "true", "false");
         fixture.commitSql(OPEN_OFFICE);
 
         cluster.createAllTokens();

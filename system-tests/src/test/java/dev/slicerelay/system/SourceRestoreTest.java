@@ -101,6 +101,7 @@ class SourceRestoreTest {
 
     private void deliverChangeAfterBackup() {
         source.execute("UPDATE customer SET name = 'old history' WHERE id = 1");
+        source.execute("INSERT INTO sale (id, customer_id) VALUES (73, 7), (32, 3); DELETE FROM sale WHERE id = 71");
         fixture.awaitExactSlices();
     }
 
@@ -114,6 +115,12 @@ class SourceRestoreTest {
         assertThat(cluster.runCommand("wait", "--office", "1", "--timeout", "3s")
                         .exitStatus())
                 .isNotZero();
+        assertThat(cluster.runCommand(ACCEPT_COMMAND, "--dry-run").requireSuccess())
+                .containsIgnoringWhitespaces(
+                        "Office 1: 3 rows", "customer 1 changed", "sale 73 extra", "not connected: 2, 3");
+        assertThat(fixture.readJson(ACCEPT_COMMAND, "--dry-run", "--office", "1")
+                        .findValuesAsText("key"))
+                .containsExactly("1", "2", "73");
         assertThat(readNames(office, "customer")).containsExactly("old history", "Ben", "Gus");
 
         cluster.runCommand(ACCEPT_COMMAND).requireSuccess();

@@ -202,6 +202,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             inspections.forEach(SnapshotInspection::close);
             throw e;
         } finally {
+            backend.recordProgress();
             if (!current.isUsable()) {
                 closeWriter();
             }

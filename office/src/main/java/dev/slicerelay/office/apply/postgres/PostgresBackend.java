@@ -11,7 +11,6 @@ import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Properties;
 import java.util.Set;
@@ -27,10 +26,12 @@ public final class PostgresBackend implements Backend {
     private final Surrogates surrogates = new Surrogates();
 
     private final PostgresUrl url;
+    private final ServerWatchdog watchdog;
     private volatile boolean sessionVerified;
 
     public PostgresBackend(PostgresUrl url) {
         this.url = url;
+        watchdog = new ServerWatchdog(url);
     }
 
     @Override
@@ -52,9 +53,19 @@ public final class PostgresBackend implements Backend {
         return openConnection("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
 
+    @Override
+    public void recordProgress() {
+        watchdog.recordAnswer();
+    }
+
+    @Override
+    public void close() {
+        watchdog.close();
+    }
+
     private SqlSession openSession(Properties properties) throws SQLException {
         try {
-            return new SqlSession(DriverManager.getConnection(url.jdbcUrl(), properties));
+            return new SqlSession(watchdog.openConnection(properties));
         } catch (SQLException e) {
             if (CONFIGURATION_ERRORS.contains(String.valueOf(e.getSQLState()))) {
                 throw new ConfigurationException("cannot open office database " + url + ": " + e.getMessage(), e);

@@ -1,0 +1,84 @@
+package dev.slicerelay.cli;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.admin.KeyText;
+import dev.slicerelay.admin.OfficeStatus;
+import dev.slicerelay.admin.RelayCommands;
+import dev.slicerelay.admin.RelayOperations;
+import dev.slicerelay.source.Source;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/** The result of {@code accept-history --dry-run}. {@code skipped} has the offices that are not running. */
+record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
+    /** Each comparison evaluates a slice at the source, so this limits the load on it. */
+    private static final int CONCURRENT_OFFICE_COUNT = 8;
+
+    record LostRow(String table, String key, RelayOperations.DifferenceKind kind) {}
+
+    /** {@code error} is empty if the office was compared. */
+    record OfficeRows(String office, List<LostRow> rows, String error) {}
+
+    /** Compares {@code officeIds} with the source or, if it is empty, every office that is in contact with a relay. */
+    static LostRowReport readReport(Source source, List<String> officeIds) throws SQLException {
+        FleetStatus fleet = FleetStatus.read(source);
+        RelayCommands relays = new RelayCommands(source, fleet);
+        List<String> selectedIds = officeIds.isEmpty()
+                ? fleet.offices().stream()
+                        .filter(OfficeStatus::hasRecentContact)
+                        .map(OfficeStatus::office)
+                        .toList()
+                : officeIds;
+        return new LostRowReport(
+                selectedIds.stream()
+                        .gather(Gatherers.mapConcurrent(CONCURRENT_OFFICE_COUNT, id -> readOffice(relays, id)))
+                        .toList(),
+                fleet.offices().stream()
+                        .filter(office -> officeIds.isEmpty() && office.state() != OfficeStatus.State.REVOKED)
+                        .map(OfficeStatus::office)
+                        .filter(id -> !selectedIds.contains(id))
+                        .toList());
+    }
+
+    private static OfficeRows readOffice(RelayCommands relays, String officeId) {
+        try {
+            List<LostRow> rows = relays.findLostRows(officeId).stream()
+                    .map(row -> new LostRow(row.table(), KeyText.formatKey(row.key()), row.kind()))
+                    .sorted(Comparator.comparing(LostRow::table)
+                            .thenComparingInt(row -> row.key().length())
+                            .thenComparing(LostRow::key))
+                    .toList();
+            return new OfficeRows(officeId, rows, "");
+        } catch (IOException e) {
+            return new OfficeRows(officeId, List.of(), String.valueOf(e.getMessage()));
+        }
+    }
+
+    boolean hasComparedOffices() {
+        return !offices.isEmpty()
+                && offices.stream().allMatch(office -> office.error().isEmpty());
+    }
+
+    String formatText() {
+        StringBuilder text = new StringBuilder(offices.isEmpty() ? "No office is connected.\n" : "");
+        for (OfficeRows office : offices) {
+            TextTable table = new TextTable("TABLE", "KEY", "DIFFERENCE");
+            office.rows().forEach(row -> table.addRow(row.table(), row.key(), row.kind()));
+            String summary = office.error().isEmpty()
+                    ? Formats.formatCount(office.rows().size(), "row") + " would be removed or overwritten"
+                    : "not compared: " + office.error();
+            text.append(Formats.escapeControls("Office " + office.office() + ": " + summary))
+                    .append('\n')
+                    .append(table.toString().indent(2));
+        }
+        if (!skipped.isEmpty()) {
+            text.append("Skipped, because not connected: ")
+                    .append(Formats.formatList(skipped))
+                    .append('\n');
+        }
+        return text.append("Nothing was changed.").toString();
+    }
+}

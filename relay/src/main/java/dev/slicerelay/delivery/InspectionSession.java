@@ -1,0 +1,92 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.Message;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An office connection that only answers inventory queries. It sends no row and no key, so it needs neither a ledger nor a
+ * common history. One thread other than the link's calls the methods that {@link Link.Listener} does not declare.
+ */
+public final class InspectionSession implements Link.Listener, AutoCloseable {
+    private static final long ANSWER_TIMEOUT_MINUTES = 15;
+
+    private final Link link;
+    private final Message.Hello hello;
+    private final Inspection inspection;
+
+    // Owned by the link's thread.
+    private CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    private boolean closed;
+
+    InspectionSession(Link link, Message.Hello hello, long inspectionId) {
+        this.link = link;
+        this.hello = hello;
+        inspection = new Inspection(link, inspectionId);
+    }
+
+    /** Makes the office project its rows on {@code schema}. Only a delivery would migrate it. */
+    public void start(Schema schema) {
+        link.execute(() -> {
+            // The office's own value leaves its history unchanged. It adds 1 when it searches for a later history.
+            long acceptedMicros = Math.min(hello.acceptedMicros(), Message.Hello.UNKNOWN_ACCEPTANCE - 1);
+            link.send(new Message.Welcome(schema, acceptedMicros, Message.Hello.ANY_RELAY));
+            sendHeartbeats();
+        });
+    }
+
+    /** Blocks until the office has answered, and throws {@link IllegalStateException} if it does not. */
+    public byte[] requestAnswer(InventoryQuery query) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        link.execute(() -> {
+            answer = result;
+            if (closed) {
+                onClosed();
+            } else {
+                inspection.sendQuery(query);
+            }
+        });
+        try {
+            return result.orTimeout(ANSWER_TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
+        } catch (CompletionException e) {
+            throw new IllegalStateException("office " + hello.officeId() + " disconnected or did not answer", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        link.execute(() -> {
+            inspection.sendEnd();
+            link.send(new Message.Rejection(Message.Rejection.Reason.UNAVAILABLE, "the inspection has ended"));
+            link.close();
+        });
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        byte[] complete = message instanceof Message.InventoryPage page ? inspection.addPage(page) : null;
+        if (complete != null) {
+            answer.complete(complete);
+        }
+    }
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onClosed() {
+        closed = true;
+        answer.completeExceptionally(new IllegalStateException("the connection is closed"));
+    }
+
+    private void sendHeartbeats() {
+        if (!closed) {
+            link.send(new Message.Heartbeat(true));
+            link.flush();
+            link.schedule(this::sendHeartbeats, TimeUnit.MILLISECONDS.toNanos(Message.Heartbeat.INTERVAL_MILLIS));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.admin.RelayOperations.Difference;
+import dev.slicerelay.admin.RelayOperations.DifferenceKind;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.SourceSlice;
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.delivery.InspectionSession;
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.PostgresText;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.InventoryQuery.Scope;
+import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rows that an office holds and its slice at the source lacks, or has in another version. It does not use the
+ * relay's store, which cannot follow a restored dump until its history is accepted. Thread-safe.
+ */
+final class LostRowFinder {
+    /** A refused office connects again within 30 seconds. */
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(45);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int BUCKET_DEPTH = 12;
+    private static final int BUCKETS_PER_QUERY = 128;
+
+    private final Source source;
+    private final DeliveryHub hub;
+    private final Path spillDirectory;
+
+    LostRowFinder(Source source, DeliveryHub hub, Path spillDirectory) {
+        this.source = source;
+        this.hub = hub;
+        this.spillDirectory = spillDirectory;
+    }
+
+    /** See {@link dev.slicerelay.admin.RelayOperations#findLostRows}. */
+    void findLostRows(String officeId, Consumer<List<Difference>> parts) throws SQLException {
+        Definition definition = Installation.readDefinition(source);
+        Schema schema = definition.getOfficeSchema();
+        CompletableFuture<InspectionSession> request = hub.requestInspection(officeId);
+        try {
+            InspectionSession office = awaitOffice(officeId, request, parts);
+            office.start(schema);
+            SourceSlice.readSlice(source, definition, officeId, rows -> {
+                try (InventoryScanner slice =
+                        new InventoryScanner(schema, rows, new SpillBuffer(spillDirectory, 1 << 20))) {
+                    for (int table = 0; table < schema.tables().size(); table++) {
+                        compareTable(schema.getTable(table), table, office, slice, parts);
+                    }
+                }
+            });
+        } finally {
+            if (!request.cancel(false)) {
+                request.join().close();
+            }
+        }
+    }
+
+    private static InspectionSession awaitOffice(
+            String officeId, CompletableFuture<InspectionSession> request, Consumer<List<Difference>> parts) {
+        long startNanos = System.nanoTime();
+        while (!request.isDone()) {
+            if (System.nanoTime() - startNanos > CONNECTION_TIMEOUT.toNanos()) {
+                throw new IllegalStateException(
+                        "office " + officeId + " did not connect within " + CONNECTION_TIMEOUT.toSeconds() + " s");
+            }
+            // This throws once the command has disconnected, as when another relay has answered.
+            parts.accept(List.of());
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return request.join();
+    }
+
+    private static void compareTable(
+            Table table,
+            int tableIndex,
+            InspectionSession office,
+            InventoryScanner slice,
+            Consumer<List<Difference>> parts) {
+        int[] root = findDifferentBuckets(Scope.forTable(tableIndex), office, slice);
+        int[] buckets = root.length == 0
+                ? root
+                : findDifferentBuckets(new Scope(tableIndex, 0, root, BUCKET_DEPTH), office, slice);
+        for (int start = 0; start < buckets.length; start += BUCKETS_PER_QUERY) {
+            int[] listed = Arrays.copyOfRange(buckets, start, Math.min(buckets.length, start + BUCKETS_PER_QUERY));
+            InventoryQuery query = createQuery(new Scope(tableIndex, BUCKET_DEPTH, listed, InventoryQuery.LIST_KEYS));
+            Map<ByteBuffer, Long> sliceHashes =
+                    InventoryScanner.readKeys(table, new ByteReader(slice.computeAnswer(query)));
+            List<Difference> differences = new ArrayList<>();
+            InventoryScanner.readKeys(table, new ByteReader(office.requestAnswer(query)))
+                    .forEach((key, hash) -> {
+                        if (!hash.equals(sliceHashes.get(key))) {
+                            differences.add(new Difference(
+                                    table.getDisplayName(),
+                                    PostgresText.formatKey(table, key.array()),
+                                    sliceHashes.containsKey(key) ? DifferenceKind.CHANGED : DifferenceKind.EXTRA,
+                                    false));
+                        }
+                    });
+            parts.accept(differences);
+        }
+    }
+
+    /** {@code scope} splits the bucket of the whole table. */
+    private static int[] findDifferentBuckets(Scope scope, InspectionSession office, InventoryScanner slice) {
+        ByteReader officeDigests = new ByteReader(office.requestAnswer(createQuery(scope)));
+        ByteReader sliceDigests = new ByteReader(slice.computeAnswer(createQuery(scope)));
+        IntStream.Builder buckets = IntStream.builder();
+        for (int bucket = 0; bucket < 1 << scope.splitBits(); bucket++) {
+            if (officeDigests.readVarint() + officeDigests.readFixedLong()
+                    != sliceDigests.readVarint() + sliceDigests.readFixedLong()) {
+                buckets.add(bucket);
+            }
+        }
+        return buckets.build().toArray();
+    }
+
+    private static InventoryQuery createQuery(Scope scope) {
+        return new InventoryQuery(List.of(scope), true);
+    }
+}
