@@ -55,6 +55,8 @@ public final class Main {
                 OfficeCommand.class,
                 StatusCommand.class,
                 WaitCommand.class,
+                PauseCommand.Pause.class,
+                PauseCommand.Resume.class,
                 ParkedCommand.class,
                 LedgerCommand.class,
                 ExplainCommand.class,

@@ -2,8 +2,10 @@ package dev.slicerelay.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.source.LocalCommits;
@@ -41,6 +43,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final ExceptionQueue exceptions;
     private final DeliveryStatistics statistics = new DeliveryStatistics();
     private final Map<String, SessionTable.Observation> closedSessions = new ConcurrentHashMap<>();
+    private final Map<String, RefusedRemoval> refusedRemovals = new ConcurrentHashMap<>();
     private final Semaphore wakeup = new Semaphore(0);
     private volatile boolean stopping;
     private volatile boolean closed;
@@ -49,6 +52,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     // Owned by the publisher's thread.
     private final SessionTable sessions;
     private final RelayTable relayTable;
+
+    private record RefusedRemoval(long horizon, String description) {}
 
     private record SourcePoll(SourceClock clock, long awaitedHorizon, long relayLagMillis) {}
 
@@ -84,6 +89,12 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     @Override
     public void onDelivered(long rowCount, long byteCount, long lagMillis) {
         statistics.recordDelivery(rowCount, byteCount, lagMillis);
+    }
+
+    @Override
+    public void onRemovalRefused(String officeId, Position position, String removal) {
+        refusedRemovals.put(officeId, new RefusedRemoval(position.horizon(), removal));
+        wakeup.release();
     }
 
     @Override
@@ -159,6 +170,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             relayTable.markUnstored();
             sessions.markAllUnstored();
         }
+        storePauses(connection);
         exceptions.storeBatch(connection);
         relayTable.storeRelayIfDue(
                 connection, state, operations.listWarnings(), poll.relayLagMillis(), poll.awaitedHorizon(), running);
@@ -176,6 +188,14 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
         sessions.updateSessions(connection, open, clock, closedByRelay);
         sessions.storeDueSessions(connection, operations, poll.awaitedHorizon(), clock);
         return clock;
+    }
+
+    /** An office whose pause is lost reconnects, and its session then reports the removal again. */
+    private void storePauses(Connection connection) throws SQLException {
+        for (String officeId : List.copyOf(refusedRemovals.keySet())) {
+            RefusedRemoval removal = requireNonNull(refusedRemovals.remove(officeId));
+            PauseStore.pauseForRemoval(connection, officeId, removal.horizon(), removal.description());
+        }
     }
 
     private static SourcePoll pollSource(Connection connection, long relayHorizon) throws SQLException {

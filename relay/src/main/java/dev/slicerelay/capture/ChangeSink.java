@@ -59,6 +59,9 @@ public interface ChangeSink extends RowSink {
      */
     void confirmCurrent(long asOfNanos, History history);
 
+    /** Announces the policy, before any batch with a later commit and before the first {@link #confirmCurrent}. */
+    default void applyPolicy(DeliveryPolicy policy) {}
+
     /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */
     void reportBlocked(String reason);
 }

@@ -133,8 +133,6 @@ public final class PinnedHorizon {
         return connection;
     }
 
-    
-
     /** Makes later calls refer to {@code definitionId}, or throws a conflict unless that is the active or the pending one. */
     void selectDefinition(long definitionId) throws SQLException {
         state = state.selectDefinition(definitionId)

@@ -107,6 +107,11 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     }
 
     @Override
+    public DeliveryPolicy readPolicy() throws SQLException {
+        return PauseStore.readPolicy(getConnection());
+    }
+
+    @Override
     public History readHistory() throws SQLException {
         return Installation.readHistory(getConnection());
     }

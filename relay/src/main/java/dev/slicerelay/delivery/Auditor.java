@@ -199,8 +199,13 @@ final class Auditor {
     void stop() {
         cancelAudit();
         queuedRequests.addAll(activeRequests);
-        queuedRequests.forEach(request -> request.result()
-                .completeExceptionally(new IllegalStateException("office " + officeId + " disconnected")));
+        failQueuedRequests("disconnected");
+    }
+
+    void failQueuedRequests(String cause) {
+        queuedRequests.forEach(request ->
+                request.result().completeExceptionally(new IllegalStateException("office " + officeId + " " + cause)));
+        queuedRequests.clear();
     }
 
     private boolean reserveBackgroundAudit() {

@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
@@ -89,6 +90,11 @@ public final class DeliveryHub implements SessionAcceptor {
         return Optional.ofNullable(readiness.getConfirmation())
                 .map(confirmation ->
                         new ConfirmedPosition(confirmation.generation().ledger().getHead(), confirmation.asOfNanos()));
+    }
+
+    /** See {@link dev.slicerelay.capture.ChangeSink#applyPolicy}. A resumed session continues with its next heartbeat. */
+    public void setPolicy(DeliveryPolicy policy) {
+        loopFactory.setPolicy(policy);
     }
 
     /** Wakes the sessions that wait for a new horizon. */

@@ -54,6 +54,7 @@ final class DeliveryLoop {
     /** Whether the office has a slice that its {@link Grant} excludes. No position describes its rows then. */
     private final BooleanSupplier sliceWithheld;
 
+    private final DeliveryGate gate;
     private final DeliveryPacer pacer;
     private final Auditor auditor;
     private final long connectionHorizon;
@@ -88,6 +89,9 @@ final class DeliveryLoop {
     /** The throttle of this connection's last transfer. */
     private @Nullable TransferThrottle throttle;
 
+    /** Whether the next delivery must reach the head, so that it omits the changes that were undone during a pause. */
+    private boolean wasPaused;
+
     private boolean pollPending;
     private long lastCommitNanos;
     private long sentRowCount;
@@ -104,6 +108,7 @@ final class DeliveryLoop {
             Ledger ledger,
             DeliveryPlanner planner,
             BooleanSupplier sliceWithheld,
+            DeliveryGate gate,
             DeliveryPacer pacer,
             Auditor auditor) {
         this.runtime = runtime;
@@ -117,6 +122,7 @@ final class DeliveryLoop {
         this.ledger = ledger;
         this.planner = planner;
         this.sliceWithheld = sliceWithheld;
+        this.gate = gate;
         this.pacer = pacer;
         this.auditor = auditor;
         connectionHorizon = ledger.getHead().horizon();
@@ -140,7 +146,7 @@ final class DeliveryLoop {
                     ledger.convertTableIndexes(position, hello.report().exceptionTables()));
         }
         awaitWork(inheritedWork, work -> {
-            if (!planner.canResume(work, hello)) {
+            if (gate.isPaused() || !planner.canResume(work, hello)) {
                 work.close();
                 enterState(new Idle());
                 poll();
@@ -201,6 +207,11 @@ final class DeliveryLoop {
         if (!(state instanceof Idle) || (committedPosition != null && sliceWithheld.getAsBoolean())) {
             return;
         }
+        if (gate.isPaused()) {
+            wasPaused = true;
+            auditor.failQueuedRequests("is paused");
+            return;
+        }
         long nowNanos = runtime.getNanos();
         if (isReconciliationRequired()) {
             beginWork(
@@ -232,6 +243,7 @@ final class DeliveryLoop {
             auditor.onReconciled(comparedAllTables);
         }
         migrationPending = false;
+        wasPaused = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
         position = report.position();
         positionUsable &= !position.equals(Position.NONE);
@@ -290,7 +302,10 @@ final class DeliveryLoop {
         long fromHorizon = cursor.horizon();
         RecentChanges changes =
                 ledger.findRecentChanges(fromHorizon, slot, connectionHorizon, options.inlineEntryCount());
-        if (changes == null || !changes.isMergeable()) {
+        if (changes == null
+                || !changes.isMergeable()
+                || wasPaused
+                || (gate.isExempt(position) && !changes.getEnd().equals(position))) {
             if (changes != null) {
                 changes.close();
             }
@@ -362,6 +377,9 @@ final class DeliveryLoop {
     }
 
     private void beginTransfer(Transfer transfer, int spooledChunkCount) {
+        if (closeLinkIfPaused()) {
+            return;
+        }
         boolean mayOmitValues = !migrationPending && runtime.getNanos() - omissionStartNanos >= 0;
         Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon, mayOmitValues);
         phase = transfer.getPhase();
@@ -384,10 +402,29 @@ final class DeliveryLoop {
                 options.turnBytes());
     }
 
+    /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle. */
+    private boolean closeLinkIfPaused() {
+        boolean paused = gate.isPaused();
+        if (paused) {
+            link.send(new Message.Rejection(
+                    Message.Rejection.Reason.UNAVAILABLE, "deliveries to the office were paused"));
+            link.close();
+        }
+        return paused;
+    }
+
     private void continueTransfer(Transfer transfer) {
+        if (closeLinkIfPaused()) {
+            return;
+        }
         TransferThrottle currentThrottle = requireNonNull(throttle);
         sentRowCount = transfer.getSentRowCount();
-        if (transfer.isComplete()) {
+        if (gate.needsRemovalCheck(transfer)) {
+            runTransferStep(chooseLiveExecutor(expectedRowCount), transfer, () -> {
+                gate.checkRemovals(transfer);
+                return new Work.Sending(transfer);
+            });
+        } else if (transfer.isComplete()) {
             currentThrottle.releaseTurn();
             committedPosition = sliceWithheld.getAsBoolean() ? Position.NONE : transfer.getTarget();
             link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));

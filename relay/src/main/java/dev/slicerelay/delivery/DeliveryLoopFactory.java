@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ final class DeliveryLoopFactory {
     private final HorizonWaiters horizonWaiters;
     private final AuditBudget auditBudget;
     private final TransferSchedulers schedulers;
+    private volatile DeliveryPolicy policy = DeliveryPolicy.UNRESTRICTED;
 
     DeliveryLoopFactory(
             DeliveryRuntime runtime,
@@ -28,6 +30,10 @@ final class DeliveryLoopFactory {
         this.horizonWaiters = horizonWaiters;
         this.auditBudget = auditBudget;
         schedulers = new TransferSchedulers(options.turnCount());
+    }
+
+    void setPolicy(DeliveryPolicy next) {
+        policy = next;
     }
 
     DeliveryLoop createLoop(
@@ -50,6 +56,7 @@ final class DeliveryLoopFactory {
                 ledger,
                 new DeliveryPlanner(generation, restricted ? NO_OFFICE_ID : officeId, runtime::createId),
                 () -> restricted && ledger.getOfficeIds().contains(officeId),
+                new DeliveryGate(officeId, () -> policy, observer, grant.scope() != Grant.Scope.SUSPENDED),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));

@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,6 +11,9 @@ public interface SessionObserver {
 
     /** Reports an acknowledged delivery. */
     void onDelivered(long rowCount, long byteCount, long lagMillis);
+
+    /** Requests the pause of an office at {@code position}, whose next delivery has the excessive {@code removal}. */
+    default void onRemovalRefused(String officeId, Position position, String removal) {}
 
     /** Reports the final status of a session, which may have been rejected for its history. */
     void onSessionClosed(SessionStatus status);

@@ -75,6 +75,10 @@ final class Transfer implements AutoCloseable {
         return plans.getFirst().countUpserts();
     }
 
+    long countNetRemovals(int table) {
+        return plans.stream().mapToLong(plan -> plan.countNetRemovals(table)).sum();
+    }
+
     long getSentRowCount() {
         return cursors.getLast().sentRowCount();
     }

@@ -71,6 +71,14 @@ public final class Plan implements AutoCloseable {
         return count;
     }
 
+    /** Returns the number of deletes minus the number of inserts in {@code table}. */
+    public long countNetRemovals(int table) {
+        return groups.stream()
+                .filter(group -> group.table() == table && group.operation() != Operation.UPDATE)
+                .mapToLong(group -> group.operation() == Operation.DELETE ? group.rowCount() : -group.rowCount())
+                .sum();
+    }
+
     public RowGroup readGroup(int index) {
         return groups.get(index).readGroup(storage);
     }

@@ -136,6 +136,16 @@ public final class SliceView implements AutoCloseable {
         }
     }
 
+    /** Counts the slice's rows of {@code table}. It may stop once it has reached {@code maxRowCount}. */
+    public long countRows(int table, long maxRowCount) {
+        long[] rowCount = {0};
+        int rangeCount = countRanges(table);
+        for (int range = 0; range < rangeCount && rowCount[0] < maxRowCount; range++) {
+            scanRange(table, range * RANGE_ROW_COUNT, -1, (_, _) -> rowCount[0]++);
+        }
+        return rowCount[0];
+    }
+
     /** Estimates how many rows {@link #scanRows} visits in all tables. It stops counting beyond {@code maxRowCount}. */
     long estimateRowCount(long changedAfter, long maxRowCount) {
         long rowCount = 0;

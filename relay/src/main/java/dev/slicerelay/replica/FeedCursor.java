@@ -43,6 +43,7 @@ final class FeedCursor implements AutoCloseable {
     private final SourceReader reader;
     private final Function<Definition, Preparation> preparationFactory;
     private State state = State.FOLLOWING;
+    private boolean hasAnnouncedPolicy;
     private @Nullable Preparation preparation;
 
     FeedCursor(
@@ -76,6 +77,9 @@ final class FeedCursor implements AutoCloseable {
 
     /** Verifies that the source has the current horizon, and applies a bounded number of later ones. */
     void advanceSink() throws SQLException, IOException {
+        if (!hasAnnouncedPolicy) {
+            announcePolicy();
+        }
         try {
             OptionalLong nextDefinitionId = reader.readBatches(this::applyBatch);
             if (nextDefinitionId.isPresent()) {
@@ -95,6 +99,12 @@ final class FeedCursor implements AutoCloseable {
             state = State.INVALID;
             throw e;
         }
+    }
+
+    /** Must follow the creation of a batch's horizon in a new catalog state, and precede the batch's commit. */
+    private void announcePolicy() throws SQLException {
+        sink.applyPolicy(source.readPolicy());
+        hasAnnouncedPolicy = true;
     }
 
     private void applyBatch(Position position, SourceReader.Changes changes) throws IOException {
@@ -121,6 +131,7 @@ final class FeedCursor implements AutoCloseable {
         Definition current = reader.getDefinition();
         if (next.id() == current.id()) {
             return reader.readTransition(next, 0, new BitSet(), (position, changes) -> {
+                announcePolicy();
                 if (!next.schema().equals(current.schema())) {
                     sink.updateIndexes(next);
                 }
@@ -140,6 +151,7 @@ final class FeedCursor implements AutoCloseable {
         }
         BitSet loadedTables = prepared.getCurrentTables();
         return reader.readTransition(next, prepared.getMinActivationHorizon(), loadedTables, (position, changes) -> {
+            announcePolicy();
             prepared.readLastChanges(position);
             if (!prepared.getCurrentTables().equals(loadedTables)) {
                 // The next attempt copies the table that the journal does not explain.

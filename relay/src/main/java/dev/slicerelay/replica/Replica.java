@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Mirror;
@@ -209,6 +210,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
         blockedReason = "";
         hub.confirmCurrent(asOfNanos, history);
         maintainStore(requireNonNull(contents));
+    }
+
+    @Override
+    public void applyPolicy(DeliveryPolicy policy) {
+        hub.setPolicy(policy);
     }
 
     @Override

@@ -1,0 +1,95 @@
+package dev.slicerelay.delivery;
+
+import dev.slicerelay.capture.DeliveryPolicy;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Applies the relay's {@link DeliveryPolicy} to one session. */
+final class DeliveryGate {
+    private final String officeId;
+    private final Supplier<DeliveryPolicy> policy;
+    private final SessionObserver observer;
+
+    /** False for a suspended token, whose session cannot pause the office that now has its id. */
+    private final boolean limitsRemovals;
+
+    /** Stops the session until its end, because the source has yet to store the pause. A worker sets it. */
+    private volatile boolean removalRefused;
+
+    /** The target of the last transfer whose removals were checked. A worker sets it. */
+    private volatile Position checkedTarget = Position.NONE;
+
+    /** The net number of rows that a transfer removes from a table with a limit. */
+    private record Removal(int table, long rowCount, double maxPercent) {}
+
+    DeliveryGate(String officeId, Supplier<DeliveryPolicy> policy, SessionObserver observer, boolean limitsRemovals) {
+        this.officeId = officeId;
+        this.policy = policy;
+        this.observer = observer;
+        this.limitsRemovals = limitsRemovals;
+    }
+
+    /** A pause reaches the relay before any later commit, so a plan may be sent if this returns false after it was made. */
+    boolean isPaused() {
+        return removalRefused || policy.get().getPause(officeId).paused();
+    }
+
+    /** Returns whether a removal has paused the office at {@code position} before, so that no limit applies from there. */
+    boolean isExempt(Position position) {
+        return policy.get().getPause(officeId).exemptHorizon() == position.horizon();
+    }
+
+    /** Returns whether {@link #checkRemovals} must precede the next step of {@code transfer}. */
+    boolean needsRemovalCheck(Transfer transfer) {
+        return !transfer.getTarget().equals(checkedTarget)
+                && !listRemovals(transfer).isEmpty();
+    }
+
+    /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
+    void checkRemovals(Transfer transfer) {
+        checkedTarget = transfer.getTarget();
+        Ledger ledger = transfer.getGeneration().ledger();
+        SliceView recent = ledger.findView(transfer.getTarget().horizon(), transfer.getSlot());
+        try (SliceView view = recent == null ? ledger.openView(officeId) : recent) {
+            for (Removal removal : listRemovals(transfer)) {
+                long minRemainingCount =
+                        (long) Math.ceil(removal.rowCount() * (100 - removal.maxPercent()) / removal.maxPercent());
+                long remainingCount = view.countRows(removal.table(), minRemainingCount);
+                if (remainingCount < minRemainingCount) {
+                    removalRefused = true;
+                    observer.onRemovalRefused(
+                            officeId,
+                            transfer.getFrom(),
+                            "a delivery would remove " + removal.rowCount() + " of "
+                                    + (removal.rowCount() + remainingCount)
+                                    + " rows from table "
+                                    + view.getSchema().getTable(removal.table()).getDisplayName()
+                                    + ", which exceeds its max_removal_percent");
+                    return;
+                }
+            }
+        }
+    }
+
+    private List<Removal> listRemovals(Transfer transfer) {
+        Map<Long, Double> limits = policy.get().maxRemovalPercents();
+        if (limits.isEmpty() || !limitsRemovals || isExempt(transfer.getFrom())) {
+            return List.of();
+        }
+        List<Table> tables = transfer.getGeneration().ledger().getSchema().tables();
+        return IntStream.range(0, tables.size())
+                .filter(table -> limits.containsKey(tables.get(table).id()))
+                .mapToObj(table -> new Removal(
+                        table,
+                        transfer.countNetRemovals(table),
+                        limits.getOrDefault(tables.get(table).id(), 100.0)))
+                .filter(removal -> removal.rowCount() > 0)
+                .toList();
+    }
+}
