@@ -88,6 +88,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Independent audit of the promises](promise-audit.md)
 - [Refusals inside a migration](migration-refusals.md)
 - [Fuzz test of schema and rule changes](migration-fuzz.md)
+- [Pauses, removal limits and the dry run](operator-controls.md)
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)

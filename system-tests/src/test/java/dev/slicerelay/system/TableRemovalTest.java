@@ -77,6 +77,22 @@ final class TableRemovalTest {
         assertThat(refusal.stderr()).contains("3 tables");
     }
 
+    @Test
+    void validatesRemovalLimit() {
+        for (String percent : List.of("101", "-1", "90%", "NaN")) {
+            assertThat(runInit(RULES + "tables: {price: {max_removal_percent: " + percent + "}}")
+                            .stderr())
+                    .contains("line 8", "must be a number from 0 to 100");
+        }
+        fixture.commitSql("CREATE TABLE audit (id integer PRIMARY KEY)");
+        assertThat(runInit(RULES + "tables: {audit: {max_removal_percent: 90}}").stderr())
+                .contains("do not receive table audit");
+        assertThat(runInit(RULES + "tables: {pirce: {max_removal_percent: 90}}").stderr())
+                .contains("\"price\"");
+        runInit(RULES + "tables: {price: {max_removal_percent: 99.5, exclude_columns: [amount]}}")
+                .requireSuccess();
+    }
+
     private List<String> readInstalledState() {
         return fixture.getSource()
                 .queryRows("SELECT rules || bindings || rules_revision FROM slicerelay.installation"
