@@ -40,7 +40,7 @@ final class LedgerCommand extends SourceCommand {
         if (tableName == null) {
             printCounts(source, fleet, resolvedId);
         } else {
-            Schema schema = Installation.readDefinition(source).getOfficeSchema();
+            Schema schema = Installation.readDefinitions(source).active().getOfficeSchema();
             printKeys(
                     source,
                     fleet,

@@ -25,6 +25,19 @@ final class CatalogRecorder {
 
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
     static void recordCatalog(Source source, RetryLimit limit) throws SQLException {
+ List<String> unreachedTables = new ArrayList<>();
+ recordCatalog(source, limit, unreachedTables::addAll);
+ dropTriggers(source, limit, unreachedTables);
+}
+
+static void dropTriggers(Source source, RetryLimit limit, List<String> unreachedTables) throws SQLException {
+ if (!unreachedTables.isEmpty()) {
+  try (Connection writer = source.openConnection()) { new Triggers(writer, limit).dropTriggersUnlessLocked(unreachedTables); }
+ }
+}
+
+/** Leaves {@link #dropTriggers}, which waits for table locks, to {@code unreachedTableListener}. */
+static void recordCatalog(Source source, RetryLimit limit, Consumer<List<String>> unreachedTableListener) throws SQLException {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source);
                 Connection writer = source.openConnection()) {
             Triggers triggers = new Triggers(writer, limit);
@@ -32,14 +45,14 @@ final class CatalogRecorder {
             while (!recorded) {
                 recorded = Retries.retryConflicts(limit.timeout(), _ -> {
                     snapshot.rollback();
-                    return appendState(snapshot, triggers);
+                    return appendState(snapshot, triggers, unreachedTableListener);
                 });
             }
         }
     }
 
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
-    private static boolean appendState(Connection snapshot, Triggers triggers) throws SQLException {
+    private static boolean appendState(Connection snapshot, Triggers triggers, Consumer<List<String>> unreachedTableListener) throws SQLException {
         Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {
@@ -71,7 +84,7 @@ final class CatalogRecorder {
                 compilations.activeRules(),
                 compilations.active().bindings(),
                 pending == null ? null : pending.definition().id());
-        triggers.dropTriggersUnlessLocked(unreachedTables);
+        unreachedTableListener.accept(unreachedTables);
         triggers.normalizeTriggers();
         return true;
     }

@@ -32,7 +32,7 @@ final class JournalMaintainer implements AutoCloseable {
     private final StateTableVacuum vacuum = new StateTableVacuum();
 
     @FunctionalInterface
-    private interface Task {
+    interface Task {
         void runOn(Connection connection) throws SQLException;
     }
 
@@ -61,7 +61,9 @@ final class JournalMaintainer implements AutoCloseable {
                 blocked ? OptionalLong.of(blockedSinceNanos.orElseGet(System::nanoTime)) : OptionalLong.empty();
     }
 
-    private void runTask(Task task) {
+    void submitTask(Task task) { executor.execute(() -> runTask(task)); }
+
+private void runTask(Task task) {
         try (Connection connection = source.getConnection();
                 LocalCommits _ = LocalCommits.openScope(connection)) {
             task.runOn(connection);

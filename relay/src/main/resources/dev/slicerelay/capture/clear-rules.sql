@@ -1,1 +1,1 @@
-UPDATE slicerelay.installation SET rules = NULL, rules_revision = rules_revision + 1
+UPDATE slicerelay.installation SET rules = NULL, active_rules = NULL, rules_revision = rules_revision + 1

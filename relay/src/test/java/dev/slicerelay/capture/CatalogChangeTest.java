@@ -210,8 +210,7 @@ class CatalogChangeTest {
         assertThat(feed.getRows("brand")).containsExactly("10", "20", "30");
         assertChange("ALTER TABLE price DROP CONSTRAINT brand_key");
         assertThat(feed.getRows("brand")).isEmpty();
-        assertThat(database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass"))
-                .isEmpty();
+        TestFeed.waitUntil(() -> database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass").isEmpty());
     }
 
     @Test

@@ -101,8 +101,7 @@ class InstallerTest {
         }
 
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
-        assertThat(database.queryRows("SELECT tgrelid::regclass FROM pg_trigger"))
-                .containsExactlyInAnyOrder("branch", "unit");
+        TestFeed.waitUntil(() -> database.queryRows("SELECT tgrelid::regclass::text FROM pg_trigger ORDER BY 1").equals(List.of("branch", "unit")));
     }
 
     @Test
