@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +26,22 @@ final class CatalogRecorder {
 
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
     static void recordCatalog(Source source, RetryLimit limit) throws SQLException {
- List<String> unreachedTables = new ArrayList<>();
- recordCatalog(source, limit, unreachedTables::addAll);
- dropTriggers(source, limit, unreachedTables);
-}
+        List<String> unreachedTables = new ArrayList<>();
+        recordCatalog(source, limit, unreachedTables::addAll);
+        dropTriggers(source, limit, unreachedTables);
+    }
 
-static void dropTriggers(Source source, RetryLimit limit, List<String> unreachedTables) throws SQLException {
- if (!unreachedTables.isEmpty()) {
-  try (Connection writer = source.openConnection()) { new Triggers(writer, limit).dropTriggersUnlessLocked(unreachedTables); }
- }
-}
+    static void dropTriggers(Source source, RetryLimit limit, List<String> unreachedTables) throws SQLException {
+        if (!unreachedTables.isEmpty()) {
+            try (Connection writer = source.openConnection()) {
+                new Triggers(writer, limit).dropTriggersUnlessLocked(unreachedTables);
+            }
+        }
+    }
 
-/** Leaves {@link #dropTriggers}, which waits for table locks, to {@code unreachedTableListener}. */
-static void recordCatalog(Source source, RetryLimit limit, Consumer<List<String>> unreachedTableListener) throws SQLException {
+    /** Leaves {@link #dropTriggers}, which waits for table locks, to {@code unreachedTableListener}. */
+    static void recordCatalog(Source source, RetryLimit limit, Consumer<List<String>> unreachedTableListener)
+            throws SQLException {
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source);
                 Connection writer = source.openConnection()) {
             Triggers triggers = new Triggers(writer, limit);
@@ -52,7 +56,8 @@ static void recordCatalog(Source source, RetryLimit limit, Consumer<List<String>
     }
 
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
-    private static boolean appendState(Connection snapshot, Triggers triggers, Consumer<List<String>> unreachedTableListener) throws SQLException {
+    private static boolean appendState(
+            Connection snapshot, Triggers triggers, Consumer<List<String>> unreachedTableListener) throws SQLException {
         Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {

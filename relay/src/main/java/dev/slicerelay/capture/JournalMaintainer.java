@@ -61,9 +61,11 @@ final class JournalMaintainer implements AutoCloseable {
                 blocked ? OptionalLong.of(blockedSinceNanos.orElseGet(System::nanoTime)) : OptionalLong.empty();
     }
 
-    void submitTask(Task task) { executor.execute(() -> runTask(task)); }
+    void submitTask(Task task) {
+        executor.execute(() -> runTask(task));
+    }
 
-private void runTask(Task task) {
+    private void runTask(Task task) {
         try (Connection connection = source.getConnection();
                 LocalCommits _ = LocalCommits.openScope(connection)) {
             task.runOn(connection);

@@ -98,7 +98,11 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public void recordCatalog() throws SQLException {
-        CatalogRecorder.recordCatalog(source, retryLimit, tables -> { if (!tables.isEmpty()) { maintainer.submitTask(_ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables)); } });
+        CatalogRecorder.recordCatalog(source, retryLimit, tables -> {
+            if (!tables.isEmpty()) {
+                maintainer.submitTask(_ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables));
+            }
+        });
     }
 
     @Override

@@ -210,7 +210,8 @@ class CatalogChangeTest {
         assertThat(feed.getRows("brand")).containsExactly("10", "20", "30");
         assertChange("ALTER TABLE price DROP CONSTRAINT brand_key");
         assertThat(feed.getRows("brand")).isEmpty();
-        TestFeed.waitUntil(() -> database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass").isEmpty());
+        TestFeed.waitUntil(() -> database.queryRows("SELECT tgname FROM pg_trigger WHERE tgrelid = 'brand'::regclass")
+                .isEmpty());
     }
 
     @Test

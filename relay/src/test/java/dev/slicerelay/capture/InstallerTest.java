@@ -11,6 +11,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -101,7 +102,8 @@ class InstallerTest {
         }
 
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
-        TestFeed.waitUntil(() -> database.queryRows("SELECT tgrelid::regclass::text FROM pg_trigger ORDER BY 1").equals(List.of("branch", "unit")));
+        TestFeed.waitUntil(() -> database.queryRows("SELECT tgrelid::regclass::text FROM pg_trigger ORDER BY 1")
+                .equals(List.of("branch", "unit")));
     }
 
     @Test
