@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Which table of a schema continues each table of an earlier one. Relays and offices both use it, with its {@link TableDiff}s,
@@ -46,6 +47,13 @@ public final class SchemaDiff {
     /** Returns the next index of {@code previousTable}, or {@link #ABSENT} if it is removed. */
     public int getNextIndex(int previousTable) {
         return nextIndexes[previousTable];
+    }
+
+    /** Returns the previous indexes of the removed tables, in ascending order. */
+    public int[] listRemovedTables() {
+        return IntStream.range(0, nextIndexes.length)
+                .filter(table -> nextIndexes[table] == ABSENT)
+                .toArray();
     }
 
     /** Returns the difference of the next schema's {@code table}, which must not be new. */

@@ -109,7 +109,7 @@ public sealed interface Message {
     record AdminResponse(String json, boolean last) implements Message {}
 
     /**
-     * Accepts an office. All rows on the connection follow one schema, to which the office migrates in the transaction of
+     * Accepts an office. Rows follow one schema until {@link NewSchema}. The office migrates to it in the transaction of
      * the next delivery.
      *
      * @param schema null if the office's stored schema is current
@@ -123,6 +123,12 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * Replaces the connection's schema, as {@link Welcome} sets it, and cancels any unfinished delivery or inspection. It never
+     * comes between {@link Commit} and {@link Ack}. {@code schema} may equal the previous one.
+     */
+    record NewSchema(Schema schema) implements Message {}
+
     /** Precedes the closing of a connection by the relay. */
     record Rejection(Reason reason, String detail) implements Message {
         /** The category of a rejection. */
@@ -133,8 +139,8 @@ public sealed interface Message {
             /** The office's position is from a history that the source no longer has. */
             FOREIGN_HISTORY,
             PROTOCOL_ERROR,
-            /** The rules or the schema changed. That interrupts every relay, so the office reconnects to the same one. */
-            DEFINITION_CHANGED,
+            /** An operator accepted a history. The office reconnects to the same relay, for its new {@link Welcome}. */
+            HISTORY_ACCEPTED,
             /** The relay does not have the {@link Hello#relayId}. */
             OTHER_RELAY
         }

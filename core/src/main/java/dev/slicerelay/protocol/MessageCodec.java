@@ -18,6 +18,7 @@ import dev.slicerelay.protocol.Message.Heartbeat;
 import dev.slicerelay.protocol.Message.Hello;
 import dev.slicerelay.protocol.Message.InventoryPage;
 import dev.slicerelay.protocol.Message.InventoryRequest;
+import dev.slicerelay.protocol.Message.NewSchema;
 import dev.slicerelay.protocol.Message.NewToken;
 import dev.slicerelay.protocol.Message.Probe;
 import dev.slicerelay.protocol.Message.Rejection;
@@ -93,6 +94,7 @@ public final class MessageCodec {
                         m.query().expectsDifferences());
             case InventoryPage m -> writeFields(output, 17, m.inspectionId(), m.data(), m.last());
             case EndInspection m -> writeFields(output, 18, m.inspectionId());
+            case NewSchema m -> writeFields(output, 19, SchemaCodec.encodeSchema(m.schema()));
         }
         return output.toByteArray();
     }
@@ -178,6 +180,7 @@ public final class MessageCodec {
                         new InventoryQuery(input.readList(() -> readScope(input)), input.readBoolean()));
             case 17 -> new InventoryPage(input.readVarint(), input.readBytes(), input.readBoolean());
             case 18 -> new EndInspection(input.readVarint());
+            case 19 -> new NewSchema(SchemaCodec.decodeSchema(input.readBytes()));
             default -> throw new MalformedDataException("unknown message type " + type);
         };
     }
@@ -218,7 +221,7 @@ public final class MessageCodec {
                             value.parkedCount(),
                             value.heldCount(),
                             value.retainedCount(),
-                            value.exceptionTables(),
+                            value.stubTableIds(),
                             value.auditRequested(),
                             value.error(),
                             value.warnings());
@@ -272,7 +275,7 @@ public final class MessageCodec {
                 input.readVarint(),
                 input.readVarint(),
                 input.readVarint(),
-                input.readList(() -> readCount(input)),
+                input.readList(input::readVarint),
                 input.readBoolean(),
                 input.readString(),
                 input.readList(() -> new Warning(input.readEnum(Warning.Kind.values()), input.readString())));

@@ -8,7 +8,7 @@ import java.util.List;
  * An office's committed state.
  *
  * @param rowCount the number of replicated rows in the office database
- * @param exceptionTables a superset of the tables with parked, held or retained rows, as indexes into the office's schema
+ * @param stubTableIds a superset of the tables with a parked {@link RowStub}. A migration cannot convert those.
  * @param auditRequested true if something other than a delivery may have changed replicated rows since the last inspection
  * @param error why the last delivery could not be applied, or empty
  * @param warnings what {@code status} shows for the office. Each change is written to the source, so round figures.
@@ -19,7 +19,7 @@ public record OfficeReport(
         long parkedCount,
         long heldCount,
         long retainedCount,
-        List<Integer> exceptionTables,
+        List<Long> stubTableIds,
         boolean auditRequested,
         String error,
         List<Warning> warnings) {
@@ -30,24 +30,15 @@ public record OfficeReport(
             long parkedCount,
             long heldCount,
             long retainedCount,
-            List<Integer> exceptionTables,
+            List<Long> stubTableIds,
             boolean auditRequested,
             String error) {
-        this(
-                position,
-                rowCount,
-                parkedCount,
-                heldCount,
-                retainedCount,
-                exceptionTables,
-                auditRequested,
-                error,
-                List.of());
+        this(position, rowCount, parkedCount, heldCount, retainedCount, stubTableIds, auditRequested, error, List.of());
     }
 
     public OfficeReport withoutWarnings() {
         return new OfficeReport(
-                position, rowCount, parkedCount, heldCount, retainedCount, exceptionTables, auditRequested, error);
+                position, rowCount, parkedCount, heldCount, retainedCount, stubTableIds, auditRequested, error);
     }
 
     public long countExceptions() {

@@ -47,12 +47,11 @@ public record RowStub(long byteCount, long rowHash) {
                 values.addNull();
             }
         }
-        byte[] valueBytes = values.finishRow();
+        byte[] stubImage = new RowStub(UnreadableRows.isMarked(table, image) ? 0 : image.length, row.computeHash())
+                .encodeImage(values.finishRow());
         ByteWriter payload = new ByteWriter();
         payload.writeByte(PAYLOAD_TAG);
-        payload.writeRaw(valueBytes, 0, valueBytes.length);
-        payload.writeFixedLong(UnreadableRows.isMarked(table, image) ? 0 : image.length);
-        payload.writeFixedLong(row.computeHash());
+        payload.writeRaw(stubImage, 0, stubImage.length);
         return new Message.Chunk(tableIndex, operation, null, 1, payload.toByteArray());
     }
 
@@ -70,6 +69,15 @@ public record RowStub(long byteCount, long rowHash) {
         ByteReader input = new ByteReader(row.getArray());
         input.skip(row.getArray().length - 2 * Long.BYTES);
         return new RowStub(input.readFixedLong(), input.readFixedLong());
+    }
+
+    /** Returns the image of this stub, whose small values are the row {@code values}. */
+    public byte[] encodeImage(byte[] values) {
+        ByteWriter image = new ByteWriter();
+        image.writeRaw(values, 0, values.length);
+        image.writeFixedLong(byteCount);
+        image.writeFixedLong(rowHash);
+        return image.toByteArray();
     }
 
     public String formatReason() {

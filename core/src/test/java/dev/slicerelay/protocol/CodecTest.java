@@ -132,7 +132,7 @@ class CodecTest {
                 2,
                 3,
                 4,
-                List.of(0, 200),
+                List.of(0L, 1L << 33),
                 random.nextBoolean(),
                 "disk full",
                 List.of(new Warning(Warning.Kind.NUMERIC_BLOB, "text")));
@@ -162,6 +162,7 @@ class CodecTest {
                 new Message.AdminRequest(generateBytes(random), "{}"),
                 new Message.AdminResponse("[1]", random.nextBoolean()),
                 new Message.Welcome(null),
+                new Message.NewSchema(generateSchema(random)),
                 new Message.Welcome(generateSchema(random), random.nextLong(Long.MAX_VALUE), generateLong(random)),
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),

@@ -56,9 +56,6 @@ final class ConnectionLoop {
     private int failureCount;
     private int failbackCount;
 
-    /** The relay that ended the previous connection because the definition changed. */
-    private @Nullable Endpoint switchingRelay;
-
     private String loggedFailure = "";
 
     ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
@@ -136,16 +133,15 @@ final class ConnectionLoop {
         if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
             throw rejection;
         }
-        boolean isSwitching = reason == Message.Rejection.Reason.DEFINITION_CHANGED;
-        if (isSwitching || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
+        boolean isAcceptance = reason == Message.Rejection.Reason.HISTORY_ACCEPTED;
+        if (isAcceptance
+                || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
             LOG.info("Relay {} ended the session, will reconnect: {}", relay, rejection.getMessage());
         } else {
             logFailure(
                     "Relay " + relay + " rejected the session (" + reason + "), will retry: " + rejection.getMessage());
         }
-        if (isSwitching) {
-            switchingRelay = relay;
-        } else {
+        if (!isAcceptance) {
             avoidRelay(relay);
         }
     }
@@ -162,8 +158,7 @@ final class ConnectionLoop {
                 failbackMillis,
                 historySearch.createFailoverProber((probed, sticky, probe, attemptCount) ->
                         tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount)));
-        policy.setAwaitingSwitch(relay.equals(switchingRelay));
-        switchingRelay = null;
+
         while (isRunning()) {
             receiveMessage(connection, policy, historySearch);
             long nowMillis = getMonotonicMillis();
@@ -210,7 +205,7 @@ final class ConnectionLoop {
         } else if (message instanceof Message.Welcome welcome) {
             affinity.recordWelcome(connection.relay(), welcome.relayId());
             historySearch.onWelcome(welcome, getMonotonicMillis());
-            policy.setAwaitingSwitch(false);
+
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
         }
     }

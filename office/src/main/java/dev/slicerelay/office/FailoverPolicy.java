@@ -57,7 +57,6 @@ final class FailoverPolicy {
     private long unreadyUntilMillis = Long.MIN_VALUE;
     private long deliveringUntilMillis = Long.MIN_VALUE;
     private long cooldownUntilMillis = Long.MIN_VALUE;
-    private boolean awaitingSwitch;
 
     /** Why the office looks for another relay. */
     enum Cause {
@@ -101,18 +100,6 @@ final class FailoverPolicy {
             unreadySinceMillis = nowMillis;
         }
         unreadyUntilMillis = ready ? Long.MIN_VALUE : nowMillis + SILENCE_THRESHOLD_MILLIS;
-    }
-
-    /**
-     * Sets whether the relay is switching to another definition. All relays do so at once, and a move to the first one that
-     * finishes would overload it. The relay limits the wait.
-     */
-    void setAwaitingSwitch(boolean isAwaiting) {
-        if (awaitingSwitch && !isAwaiting) {
-            // The heartbeats sent during the switch are obsolete.
-            unreadyUntilMillis = Long.MIN_VALUE;
-        }
-        awaitingSwitch = isAwaiting;
     }
 
     void onChunk(long nowMillis) {
@@ -170,7 +157,7 @@ final class FailoverPolicy {
         return new Message.Probe(
                 switch (cause) {
                     case NONE, SILENT -> 0;
-                    case NOT_READY -> awaitingSwitch ? FAILBACK_MIN_READY_MILLIS : failoverMillis;
+                    case NOT_READY -> failoverMillis;
                     case NOT_PREFERRED -> FAILBACK_MIN_READY_MILLIS;
                 });
     }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and ends the inspections that relays request, and records which of them a lost connection left incomplete.
+ * Starts and ends the inspections that relays request, and records which of them a lost connection or a new schema left incomplete.
  * Owned by the thread that drives the {@link OfficeSession}.
  */
 final class InspectionManager {
@@ -97,7 +97,7 @@ final class InspectionManager {
         lastInspectionId = 0;
     }
 
-    void onDisconnected() {
+    void interruptInspection() {
         auditInterrupted |= mayAwaitRepair;
         closeInspection();
     }

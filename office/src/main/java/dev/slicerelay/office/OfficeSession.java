@@ -142,7 +142,7 @@ public final class OfficeSession implements AutoCloseable {
     /** Ends the connection's inspection, and keeps the spool only if its transfer can resume. Idempotent. */
     public void onDisconnected() {
         connection = new Disconnected();
-        inspections.onDisconnected();
+        inspections.interruptInspection();
         receiver.suspendTransfer();
     }
 
@@ -203,6 +203,7 @@ public final class OfficeSession implements AutoCloseable {
             }
             case Message.Welcome welcome
             when connection instanceof AwaitingWelcome(RelayLink link) -> acceptWelcome(welcome, link);
+            case Message.NewSchema(Schema schema) -> replaceSchema(schema);
             case Message.Begin begin -> beginDelivery(begin);
             case Message.Chunk chunk
             when receiver.isReceiving()
@@ -235,6 +236,13 @@ public final class OfficeSession implements AutoCloseable {
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
         connection = new Welcomed(link, schema, new ExceptionReporter(database, link));
         sendStatusIfChanged();
+    }
+
+    private void replaceSchema(Schema schema) {
+        Welcomed welcomed = requireWelcomed();
+        inspections.interruptInspection();
+        receiver.discardTransfer();
+        connection = new Welcomed(welcomed.link(), schema, welcomed.exceptions());
     }
 
     private void beginDelivery(Message.Begin begin) {
@@ -311,7 +319,7 @@ public final class OfficeSession implements AutoCloseable {
                 stored.parkedCount(),
                 stored.heldCount(),
                 stored.retainedCount(),
-                stored.exceptionTables(),
+                stored.stubTableIds(),
                 stored.auditRequested() || inspections.isAuditInterrupted(),
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error),
                 stored.warnings());
@@ -323,7 +331,7 @@ public final class OfficeSession implements AutoCloseable {
 
     private Welcomed requireWelcomed() {
         if (!(connection instanceof Welcomed welcomed)) {
-            throw new MalformedDataException("the relay started a delivery or an inspection before Welcome");
+            throw new MalformedDataException("the relay sent a schema, a delivery or an inspection before Welcome");
         }
         return welcomed;
     }

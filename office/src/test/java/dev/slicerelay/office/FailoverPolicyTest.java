@@ -104,20 +104,6 @@ class FailoverPolicyTest {
     }
 
     @Test
-    void leavesSwitchingRelayOnlyForOneThatFinishedLongAgo() {
-        readyRelays.add(SECOND);
-        FailoverPolicy policy = createPolicy(FIRST);
-        policy.setAwaitingSwitch(true);
-        long nowMillis = 0;
-        do {
-            nowMillis += 100;
-            readyMillis = nowMillis - 40_000;
-            policy.onHeartbeat(false, nowMillis);
-        } while (nowMillis < 100_000 && policy.chooseMove(nowMillis, 0, false, false) == null);
-        assertThat(nowMillis).isBetween(55_000L, 59_000L);
-    }
-
-    @Test
     void returnsToPreferredRelayOnlyWhenIdle() {
         readyRelays.addAll(RELAYS);
         FailoverPolicy policy = createPolicy(SECOND);

@@ -4,6 +4,7 @@ import dev.slicerelay.ledger.Comparison;
 import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.time.Duration;
@@ -40,14 +41,16 @@ final class Auditor {
     private final AuditBudget budget;
     private final Link link;
     private final SessionExecutor executor;
-    private final Ledger ledger;
+
     private final String officeId;
     private final Supplier<OfficeReport> latestReport;
     private final AtomicLong lastAuditNanos;
     private final List<Request> queuedRequests = new ArrayList<>();
     private final List<Request> activeRequests = new ArrayList<>();
+    private Ledger ledger;
     private @Nullable Audit audit;
     private @Nullable AuditResult unrepairedResult;
+    private BitSet unrepairedTables = new BitSet();
     private CompletableFuture<?> runningTask = CompletableFuture.completedFuture(null);
 
     /** Whether the ledger revoked the last audit's view, so that another audit must start with a detached one. */
@@ -106,9 +109,7 @@ final class Auditor {
 
     /** Returns the tables in which an audit found a difference that no reconciliation has repaired yet. */
     BitSet getUnrepairedTables() {
-        return unrepairedResult == null
-                ? new BitSet()
-                : unrepairedResult.differences().getTables();
+        return unrepairedTables;
     }
 
     long getStalledNanos() {
@@ -164,8 +165,10 @@ final class Auditor {
         CompletableFuture<Boolean> task =
                 runningTask.thenApplyAsync(_ -> current.tryProcessAnswer(answer), runtime.auditExecutor());
         runningTask = task;
-        executor.continueAfter(task, hasRun -> {
-            if (current.equals(audit) && hasRun) {
+        executor.continueAfter(task.exceptionally(_ -> false), _ -> {
+            if (current.equals(audit) && ledger.hasSuccessor()) {
+                cancelAudit();
+            } else if (current.equals(audit) && task.join()) {
                 continueAudit(current);
             } else if (current.equals(audit)) {
                 cancelAudit();
@@ -174,7 +177,19 @@ final class Auditor {
         });
     }
 
-    /** Abandons the audit in progress, because a reconciliation takes over the office's one inspection. */
+    /** Continues with {@code successor}. Requested audits start again, and a due repair stays due. */
+    void switchLedger(Ledger successor) {
+        cancelAudit();
+        if (isRepairRequired()) {
+            unrepairedTables = unrepairedTables.stream()
+                    .map(SchemaDiff.between(ledger.getSchema(), successor.getSchema())::getNextIndex)
+                    .filter(table -> table != SchemaDiff.ABSENT)
+                    .collect(BitSet::new, BitSet::set, BitSet::or);
+        }
+        ledger = successor;
+    }
+
+    /** Abandons the audit in progress, and queues its requests again. The caller ends the office's inspection. */
     void cancelAudit() {
         Audit current = audit;
         if (current != null) {
@@ -193,6 +208,7 @@ final class Auditor {
             repairedRowCount += unrepairedResult.differences().getDifferenceCount();
             completeRequests(unrepairedResult);
             unrepairedResult = null;
+            unrepairedTables = new BitSet();
         }
     }
 
@@ -247,6 +263,7 @@ final class Auditor {
                             .toList());
             // The repair's inspection ends this one. An office that disconnects before then requests a new audit.
             unrepairedResult = result;
+            unrepairedTables = report.getTables();
             backoffCount = 0;
             if (activeRequests.stream().noneMatch(Request::repair)) {
                 completeRequests(result);

@@ -21,10 +21,10 @@ final class ChunkEncoder {
 
     private final LargeRowBudget budget;
 
-    ChunkEncoder(Ledger ledger, DeliveryOptions options) {
+    ChunkEncoder(Ledger ledger, DeliveryOptions options, LargeRowBudget budget) {
         this.ledger = ledger;
         chunkBytes = options.chunkBytes();
-        budget = new LargeRowBudget(options.largeRowBytes());
+        this.budget = budget;
     }
 
     LargeRowBudget getBudget() {

@@ -53,8 +53,8 @@ final class DeliveryGate {
 
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
     void checkRemovals(Transfer transfer) {
-        checkedTarget = transfer.getTarget();
-        Ledger ledger = transfer.getGeneration().ledger();
+
+        Ledger ledger = transfer.getLedger();
         SliceView recent = ledger.findView(transfer.getTarget().horizon(), transfer.getSlot());
         try (SliceView view = recent == null ? ledger.openView(officeId) : recent) {
             for (Removal removal : listRemovals(transfer)) {
@@ -71,10 +71,11 @@ final class DeliveryGate {
                                     + " rows from table "
                                     + view.getSchema().getTable(removal.table()).getDisplayName()
                                     + ", which exceeds its max_removal_percent");
-                    return;
+                    break;
                 }
             }
         }
+        checkedTarget = transfer.getTarget();
     }
 
     private List<Removal> listRemovals(Transfer transfer) {
@@ -82,7 +83,7 @@ final class DeliveryGate {
         if (limits.isEmpty() || !limitsRemovals || isExempt(transfer.getFrom())) {
             return List.of();
         }
-        List<Table> tables = transfer.getGeneration().ledger().getSchema().tables();
+        List<Table> tables = transfer.getLedger().getSchema().tables();
         return IntStream.range(0, tables.size())
                 .filter(table -> limits.containsKey(tables.get(table).id()))
                 .mapToObj(table -> new Removal(

@@ -5,7 +5,6 @@ import dev.slicerelay.capture.History;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,22 +42,22 @@ public final class DeliveryHub implements SessionAcceptor {
         relayId = runtime.createId();
         auditBudget = new AuditBudget(runtime.nanoClock());
         readiness = new Readiness(runtime.nanoClock());
-        loopFactory = new DeliveryLoopFactory(runtime, options, observer, horizonWaiters, auditBudget);
-    }
-
-    /** Serves offices from {@code ledger} after the next {@link #confirmCurrent}. Called by the capture thread. */
-    public void attachLedger(Ledger ledger, long storedRowCount) {
-        auditBudget.setStoredRowCount(storedRowCount);
-        readiness.setGeneration(
-                new Generation(ledger, SchemaCodec.hashSchema(ledger.getSchema()), new ChunkEncoder(ledger, options)));
+        loopFactory = new DeliveryLoopFactory(runtime, options, observer, horizonWaiters, auditBudget, readiness);
     }
 
     /**
-     * Ends all sessions. After {@code DEFINITION_CHANGED}, new ones wait for the next ledger. Called by the capture thread, or
-     * after it has stopped.
+     * Serves offices from {@code ledger} after the next {@link #notifyNewHorizon} or {@link #confirmCurrent}. If it is the
+     * successor of the attached ledger, sessions move to it on their connections. Called by the capture thread.
      */
-    public void detachLedger(Message.Rejection.Reason reason, String detail) {
-        readiness.clearGeneration(reason == Message.Rejection.Reason.DEFINITION_CHANGED);
+    public void attachLedger(Ledger ledger, long storedRowCount) {
+        auditBudget.setStoredRowCount(storedRowCount);
+        readiness.attachLedger(ledger);
+    }
+
+    /** Ends all sessions. Called by the capture thread, or after it has stopped. */
+    public void detachLedger(String detail) {
+        readiness.detachLedger();
+        Message.Rejection.Reason reason = Message.Rejection.Reason.UNAVAILABLE;
         sessions.values().forEach(session -> session.terminate(reason, detail));
         suspendedSessions.values().forEach(session -> session.terminate(reason, detail));
     }
@@ -66,16 +65,19 @@ public final class DeliveryHub implements SessionAcceptor {
     /** See {@link dev.slicerelay.capture.ChangeSink#confirmCurrent}. Called by the capture thread. */
     public void confirmCurrent(long asOfNanos, History history) {
         Readiness.Confirmation previous = readiness.getConfirmation();
+        if (readiness.serveAttachedLedger()) {
+            horizonWaiters.notifyNewHorizon();
+        }
         readiness.confirmCurrent(asOfNanos, history);
         if (previous != null && previous.history().acceptedMicros() != history.acceptedMicros()) {
             // Offices learn the time of the acceptance from Welcome.
             sessions.values()
                     .forEach(session ->
-                            session.terminate(Message.Rejection.Reason.DEFINITION_CHANGED, "a history was accepted"));
+                            session.terminate(Message.Rejection.Reason.HISTORY_ACCEPTED, "a history was accepted"));
         }
         Readiness.Confirmation confirmation = readiness.getConfirmation();
         if (confirmation != null) {
-            Ledger ledger = confirmation.generation().ledger();
+            Ledger ledger = confirmation.ledger();
             officeListener.accept(ledger.getHead(), ledger.getOfficeIds());
         }
     }
@@ -88,8 +90,7 @@ public final class DeliveryHub implements SessionAcceptor {
     /** Returns the head with the time of the last confirmation. A head that is newer than the confirmed one includes it. */
     public Optional<ConfirmedPosition> findConfirmedPosition() {
         return Optional.ofNullable(readiness.getConfirmation())
-                .map(confirmation ->
-                        new ConfirmedPosition(confirmation.generation().ledger().getHead(), confirmation.asOfNanos()));
+                .map(confirmation -> new ConfirmedPosition(confirmation.ledger().getHead(), confirmation.asOfNanos()));
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#applyPolicy}. A resumed session continues with its next heartbeat. */
@@ -99,6 +100,7 @@ public final class DeliveryHub implements SessionAcceptor {
 
     /** Wakes the sessions that wait for a new horizon. */
     public void notifyNewHorizon() {
+        readiness.serveAttachedLedger();
         horizonWaiters.notifyNewHorizon();
     }
 

@@ -17,23 +17,34 @@ import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RecentChanges;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one admitted office current: sequences the steps of one delivery at a time through the states of {@link
  * DeliveryState}. The link's thread owns all state.
+ *
+ * <p>When the ledger gets a successor, a transfer that has begun finishes under the old schema, because it reads only the immutable
+ * rows of its plan. Any other work may have read a batch of the successor, so it is discarded, whether it succeeded or failed. The
+ * loop then sends {@link Message.NewSchema} and continues from the office's position.
  */
 final class DeliveryLoop {
     private static final long BUDGET_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
+    private static final long SUCCESSOR_POLL_NANOS = Duration.ofMillis(50).toNanos();
 
     /** A live delivery is large above this multiple of {@link DeliveryOptions#inlineEntryCount}. */
     private static final long LARGE_DELIVERY_FACTOR = 16;
@@ -48,20 +59,19 @@ final class DeliveryLoop {
     private final TransferSchedulers schedulers;
     private final Link link;
     private final SessionExecutor executor;
-    private final Ledger ledger;
-    private final DeliveryPlanner planner;
+    private final Readiness readiness;
+    private final Function<Ledger, DeliveryPlanner> plannerFactory;
 
     /** Whether the office has a slice that its {@link Grant} excludes. No position describes its rows then. */
-    private final BooleanSupplier sliceWithheld;
+    private final Predicate<Ledger> sliceWithheld;
 
     private final DeliveryGate gate;
     private final DeliveryPacer pacer;
     private final Auditor auditor;
     private final long connectionHorizon;
 
-    /** The tables whose exceptions the pending migration discards. Only a comparison finds those rows again. */
-    private final BitSet exceptionTables = new BitSet();
-
+    private Ledger ledger;
+    private DeliveryPlanner planner;
     private DeliveryState state = new Idle();
     private long stateEnteredNanos;
     private Phase phase = Phase.CONNECTING;
@@ -76,6 +86,12 @@ final class DeliveryLoop {
 
     /** Whether the office still has another schema, so that even an empty delivery is due. */
     private boolean migrationPending;
+
+    /** The hash of the schema that the office has committed. */
+    private long officeSchemaHash;
+
+    /** See {@link OfficeReport#stubTableIds}. */
+    private List<Long> stubTableIds = List.of();
 
     /** When deliveries may start to omit unchanged values. */
     private long omissionStartNanos;
@@ -106,8 +122,9 @@ final class DeliveryLoop {
             Link link,
             SessionExecutor executor,
             Ledger ledger,
-            DeliveryPlanner planner,
-            BooleanSupplier sliceWithheld,
+            Readiness readiness,
+            Function<Ledger, DeliveryPlanner> plannerFactory,
+            Predicate<Ledger> sliceWithheld,
             DeliveryGate gate,
             DeliveryPacer pacer,
             Auditor auditor) {
@@ -120,7 +137,9 @@ final class DeliveryLoop {
         this.link = link;
         this.executor = executor;
         this.ledger = ledger;
-        this.planner = planner;
+        this.readiness = readiness;
+        this.plannerFactory = plannerFactory;
+        planner = plannerFactory.apply(ledger);
         this.sliceWithheld = sliceWithheld;
         this.gate = gate;
         this.pacer = pacer;
@@ -141,11 +160,9 @@ final class DeliveryLoop {
         migrationPending = needsMigration;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
-        if (needsMigration && hello.report().countExceptions() > 0) {
-            exceptionTables.or(
-                    ledger.convertTableIndexes(position, hello.report().exceptionTables()));
-        }
-        awaitWork(inheritedWork, work -> {
+        officeSchemaHash = hello.schemaHash();
+        stubTableIds = hello.report().stubTableIds();
+        awaitWork(inheritedWork, true, work -> {
             if (gate.isPaused() || !planner.canResume(work, hello)) {
                 work.close();
                 enterState(new Idle());
@@ -164,9 +181,7 @@ final class DeliveryLoop {
         CompletableFuture<Work> work = state.getUnfinishedWork();
         enterState(new Stopped());
         auditor.stop();
-        if (throttle != null) {
-            throttle.releaseTurn();
-        }
+        releaseTurn();
         return work.thenApply(Work::retainResumablePart);
     }
 
@@ -181,6 +196,11 @@ final class DeliveryLoop {
         return state.isAwaitingOffice() ? runtime.getNanos() - stateEnteredNanos : auditor.getStalledNanos();
     }
 
+    /** Returns whether the relay has closed or replaced the store that this loop reads. */
+    boolean isLedgerDetached() {
+        return !ledger.equals(readiness.getServedLedger()) && !ledger.hasSuccessor();
+    }
+
     /** Returns when the loop was created, or last sent Commit. */
     long getLastCommitNanos() {
         return lastCommitNanos;
@@ -192,7 +212,7 @@ final class DeliveryLoop {
                 hello.processId(),
                 phase,
                 report,
-                phase == Phase.LIVE && !isReconciliationRequired() && !sliceWithheld.getAsBoolean()
+                phase == Phase.LIVE && !isReconciliationRequired() && !sliceWithheld.test(ledger)
                         ? cursor
                         : Position.NONE,
                 ledger.computeLagMillis(cursor),
@@ -204,7 +224,17 @@ final class DeliveryLoop {
 
     /** Starts the next delivery if one is due. */
     void poll() {
-        if (!(state instanceof Idle) || (committedPosition != null && sliceWithheld.getAsBoolean())) {
+        if (state instanceof AwaitingAnswer awaiting && ledger.hasSuccessor()) {
+            awaiting.reconciliation().close();
+            enterState(new Idle());
+        }
+        if (state instanceof Idle && ledger.hasSuccessor() && !trySwitchLedger()) {
+            if (!pollPending) {
+                schedulePoll(SUCCESSOR_POLL_NANOS);
+            }
+            return;
+        }
+        if (!(state instanceof Idle) || (committedPosition != null && sliceWithheld.test(ledger))) {
             return;
         }
         if (gate.isPaused()) {
@@ -213,11 +243,12 @@ final class DeliveryLoop {
             return;
         }
         long nowNanos = runtime.getNanos();
+
         if (isReconciliationRequired()) {
             beginWork(
                     positionUsable
                             ? planner.createPartialReconciliation(
-                                    position, exceptionTables, auditor.getUnrepairedTables())
+                                    position, findStubTables(), auditor.getUnrepairedTables())
                             : planner.createReconciliation(position));
         } else if (pacer.getPollDelayNanos(nowNanos) == 0) {
             deliverChanges(nowNanos);
@@ -239,13 +270,16 @@ final class DeliveryLoop {
         }
         if (transfer.isFromInventory()) {
             positionUsable = true;
-            exceptionTables.clear();
             auditor.onReconciled(comparedAllTables);
         }
-        migrationPending = false;
+        if (migrationPending) {
+            officeSchemaHash = SchemaCodec.hashSchema(ledger.getSchema());
+            migrationPending = false;
+        }
         wasPaused = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
         position = report.position();
+        stubTableIds = report.stubTableIds();
         positionUsable &= !position.equals(Position.NONE);
         cursor = position;
         slot = transfer.getSlot();
@@ -280,7 +314,31 @@ final class DeliveryLoop {
     }
 
     private boolean isReconciliationRequired() {
-        return !positionUsable || !exceptionTables.isEmpty() || auditor.isRepairRequired();
+        return !positionUsable
+                || auditor.isRepairRequired()
+                || (migrationPending && !findStubTables().isEmpty());
+    }
+
+    private BitSet findStubTables() {
+        List<Table> tables = ledger.getSchema().tables();
+        return IntStream.range(0, tables.size())
+                .filter(table -> stubTableIds.contains(tables.get(table).id()))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Returns false until the latest ledger has published its first batch. */
+    private boolean trySwitchLedger() {
+        Ledger successor = readiness.getServedLedger();
+        if (successor == null || successor.hasSuccessor()) {
+            return false;
+        }
+        ledger = successor;
+        planner = plannerFactory.apply(successor);
+        auditor.switchLedger(successor);
+        migrationPending = SchemaCodec.hashSchema(successor.getSchema()) != officeSchemaHash;
+        link.send(new Message.NewSchema(successor.getSchema()));
+        link.flush();
+        return true;
     }
 
     /** Polls after {@code delayNanos}, or at the next horizon if that is 0. */
@@ -366,7 +424,7 @@ final class DeliveryLoop {
         CompletableFuture<Work> result = new Work.Comparing(reconciliation)
                 .continueOn(runtime.planningExecutor(), () -> planner.processAnswer(reconciliation, answer));
         enterState(new ProcessingAnswer(result, inspection));
-        executor.continueAfter(result, next -> {
+        continueAfter(result, true, next -> {
             if (next instanceof Work.Comparing) {
                 sendQuery(reconciliation, inspection);
             } else {
@@ -426,7 +484,7 @@ final class DeliveryLoop {
             });
         } else if (transfer.isComplete()) {
             currentThrottle.releaseTurn();
-            committedPosition = sliceWithheld.getAsBoolean() ? Position.NONE : transfer.getTarget();
+            committedPosition = sliceWithheld.test(ledger) ? Position.NONE : transfer.getTarget();
             link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));
             lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
@@ -461,7 +519,7 @@ final class DeliveryLoop {
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
     private void runTransferStep(Executor worker, Transfer transfer, Supplier<Work> step) {
         long startByteCount = transfer.getSentByteCount();
-        awaitWork(new Work.Sending(transfer).continueOn(worker, step), next -> {
+        awaitWork(new Work.Sending(transfer).continueOn(worker, step), transfer.isStale(), next -> {
             if (next instanceof Work.Sending && transfer.isAwaitingBudget()) {
                 requireNonNull(throttle).releaseTurn();
                 executor.scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
@@ -482,12 +540,32 @@ final class DeliveryLoop {
     }
 
     private void planOnWorker(Executor worker, Supplier<Work> task) {
-        awaitWork(CompletableFuture.supplyAsync(task, worker), this::beginWork);
+        awaitWork(CompletableFuture.supplyAsync(task, worker), true, this::beginWork);
     }
 
-    private void awaitWork(CompletableFuture<Work> result, Consumer<Work> continuation) {
+    private void awaitWork(CompletableFuture<Work> result, boolean readsHead, Consumer<Work> continuation) {
         enterState(new Working(result));
-        executor.continueAfter(result, continuation);
+        continueAfter(result, readsHead, continuation);
+    }
+
+    /** If the ledger has a successor by then, discards a {@code result} that failed or {@code readsHead}. */
+    private void continueAfter(CompletableFuture<Work> result, boolean readsHead, Consumer<Work> continuation) {
+        executor.continueAfter(result.exceptionally(_ -> new Work.None()), work -> {
+            if (ledger.hasSuccessor() && (readsHead || result.isCompletedExceptionally())) {
+                work.close();
+                releaseTurn();
+                enterState(new Idle());
+                poll();
+            } else {
+                continuation.accept(result.join());
+            }
+        });
+    }
+
+    private void releaseTurn() {
+        if (throttle != null) {
+            throttle.releaseTurn();
+        }
     }
 
     private void enterState(DeliveryState next) {

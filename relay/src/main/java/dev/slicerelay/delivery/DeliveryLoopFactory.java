@@ -15,7 +15,9 @@ final class DeliveryLoopFactory {
     private final SessionObserver observer;
     private final HorizonWaiters horizonWaiters;
     private final AuditBudget auditBudget;
+    private final Readiness readiness;
     private final TransferSchedulers schedulers;
+    private final LargeRowBudget largeRowBudget;
     private volatile DeliveryPolicy policy = DeliveryPolicy.UNRESTRICTED;
 
     DeliveryLoopFactory(
@@ -23,12 +25,15 @@ final class DeliveryLoopFactory {
             DeliveryOptions options,
             SessionObserver observer,
             HorizonWaiters horizonWaiters,
-            AuditBudget auditBudget) {
+            AuditBudget auditBudget,
+            Readiness readiness) {
         this.runtime = runtime;
         this.options = options;
         this.observer = observer;
         this.horizonWaiters = horizonWaiters;
         this.auditBudget = auditBudget;
+        this.readiness = readiness;
+        largeRowBudget = new LargeRowBudget(options.largeRowBytes());
         schedulers = new TransferSchedulers(options.turnCount());
     }
 
@@ -39,11 +44,11 @@ final class DeliveryLoopFactory {
     DeliveryLoop createLoop(
             Link link,
             SessionExecutor executor,
-            Generation generation,
+            Ledger ledger,
             String officeId,
             Grant grant,
             Supplier<OfficeReport> latestReport) {
-        Ledger ledger = generation.ledger();
+
         boolean restricted = grant.scope() != Grant.Scope.SLICE;
         return new DeliveryLoop(
                 runtime,
@@ -54,8 +59,13 @@ final class DeliveryLoopFactory {
                 link,
                 executor,
                 ledger,
-                new DeliveryPlanner(generation, restricted ? NO_OFFICE_ID : officeId, runtime::createId),
-                () -> restricted && ledger.getOfficeIds().contains(officeId),
+                readiness,
+                served -> new DeliveryPlanner(
+                        served,
+                        new ChunkEncoder(served, options, largeRowBudget),
+                        restricted ? NO_OFFICE_ID : officeId,
+                        runtime::createId),
+                served -> restricted && served.getOfficeIds().contains(officeId),
                 new DeliveryGate(officeId, () -> policy, observer, grant.scope() != Grant.Scope.SUSPENDED),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(

@@ -1,6 +1,7 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.delivery.SessionStatus.Phase;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RecentChanges;
 import dev.slicerelay.model.Position;
@@ -13,12 +14,14 @@ import java.util.function.LongSupplier;
 
 /** Turns one office's differences in the ledger into {@link Work}. It has no mutable state, so workers may call it. */
 final class DeliveryPlanner {
-    private final Generation generation;
+    private final Ledger ledger;
+    private final ChunkEncoder encoder;
     private final String officeId;
     private final LongSupplier idGenerator;
 
-    DeliveryPlanner(Generation generation, String officeId, LongSupplier idGenerator) {
-        this.generation = generation;
+    DeliveryPlanner(Ledger ledger, ChunkEncoder encoder, String officeId, LongSupplier idGenerator) {
+        this.ledger = ledger;
+        this.encoder = encoder;
         this.officeId = officeId;
         this.idGenerator = idGenerator;
     }
@@ -30,11 +33,11 @@ final class DeliveryPlanner {
             case Work.None _ -> false;
             case Work.Sending(Transfer transfer, var _) ->
                 transfer.isResumableBy(hello)
-                        && transfer.getGeneration().equals(generation)
+                        && transfer.getLedger().equals(ledger)
                         && transfer.getFrom().equals(position);
             case Work.Comparing(Reconciliation reconciliation) ->
                 hello.transferId() == reconciliation.getId()
-                        && reconciliation.getGeneration().equals(generation)
+                        && reconciliation.getLedger().equals(ledger)
                         && reconciliation.getFrom().equals(position);
         };
     }
@@ -45,14 +48,13 @@ final class DeliveryPlanner {
 
     /** Compares {@code tableSets} and the tables that the ledger cannot catch up from {@code from}, or all tables if that is none. */
     Work createPartialReconciliation(Position from, BitSet... tableSets) {
-        BitSet tables = generation.ledger().findTablesToCompare(from);
+        BitSet tables = ledger.findTablesToCompare(from);
         Arrays.stream(tableSets).forEach(tables::or);
         return createReconciliation(from, tables);
     }
 
     private Work createReconciliation(Position from, BitSet comparedTables) {
-        return new Work.Comparing(
-                new Reconciliation(generation, officeId, from, idGenerator.getAsLong(), comparedTables));
+        return new Work.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), comparedTables));
     }
 
     /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */
@@ -63,11 +65,7 @@ final class DeliveryPlanner {
     /** Plans a live delivery, and closes {@code changes}. */
     Work planRecentChanges(Position from, RecentChanges changes) {
         try (changes) {
-            return createTransfer(
-                    from,
-                    idGenerator.getAsLong(),
-                    Phase.LIVE,
-                    generation.ledger().planRecentChanges(changes));
+            return createTransfer(from, idGenerator.getAsLong(), Phase.LIVE, ledger.planRecentChanges(changes));
         }
     }
 
@@ -79,7 +77,7 @@ final class DeliveryPlanner {
                     () -> {
                         boolean isSmall = true;
                         try {
-                            isSmall = generation.ledger().isSmallCatchUp(officeId, from);
+                            isSmall = ledger.isSmallCatchUp(officeId, from);
                         } finally {
                             Executor executor = isSmall ? Runnable::run : runtime.planningExecutor();
                             executor.execute(task);
@@ -91,7 +89,7 @@ final class DeliveryPlanner {
 
     /** Plans the changes after {@code cursor}, or a reconciliation if the ledger no longer has them. */
     Work planCatchUp(Position from, Position cursor) {
-        Plan plan = generation.ledger().planCatchUp(officeId, cursor);
+        Plan plan = ledger.planCatchUp(officeId, cursor);
         return plan == null
                 ? createPartialReconciliation(from)
                 : createTransfer(from, idGenerator.getAsLong(), Phase.CATCHING_UP, plan);
@@ -117,6 +115,6 @@ final class DeliveryPlanner {
     }
 
     private Work createTransfer(Position from, long transferId, Phase phase, Plan plan) {
-        return new Work.Sending(new Transfer(generation, officeId, from, transferId, phase, plan));
+        return new Work.Sending(new Transfer(ledger, encoder, officeId, from, transferId, phase, plan));
     }
 }

@@ -40,8 +40,9 @@ sealed interface DeliveryState {
                                 || next instanceof AwaitingWritable
                                 || next instanceof AwaitingTurn
                                 || next instanceof AwaitingAck;
-                    case AwaitingAnswer _ -> next instanceof ProcessingAnswer;
-                    case ProcessingAnswer _ -> next instanceof AwaitingAnswer || next instanceof Working;
+                    case AwaitingAnswer _ -> next instanceof Idle || next instanceof ProcessingAnswer;
+                    case ProcessingAnswer _ ->
+                        next instanceof Idle || next instanceof AwaitingAnswer || next instanceof Working;
                     case AwaitingWritable _ ->
                         next instanceof Working || next instanceof AwaitingWritable || next instanceof AwaitingTurn;
                     case AwaitingTurn _ -> next instanceof Working;

@@ -1,52 +1,58 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.History;
+import dev.slicerelay.ledger.Ledger;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Which generation a relay serves, and how recently it was current with the source. The capture thread writes; any reads. */
+/** Which ledger a relay serves, and how recently it was current with the source. The capture thread writes; any reads. */
 final class Readiness {
     /** How long after its last confirmation from the source a relay reports that it is not ready. */
     private static final long READY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final LongSupplier nanoClock;
-    private volatile @Nullable Generation generation;
+    /** The ledger whose first batch may still be unpublished. */
+    private volatile @Nullable Ledger attachedLedger;
+
+    private volatile @Nullable Ledger servedLedger;
     private volatile @Nullable Confirmation confirmation;
     private volatile long readySinceNanos;
-    private volatile boolean switchingDefinition;
 
     /** States that the ledger includes everything that the source committed before {@code asOfNanos}. */
-    record Confirmation(Generation generation, long asOfNanos, History history) {}
+    record Confirmation(Ledger ledger, long asOfNanos, History history) {}
 
     Readiness(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
     }
 
-    void setGeneration(Generation next) {
-        generation = next;
+    void attachLedger(Ledger ledger) {
+        attachedLedger = ledger;
     }
 
-    void clearGeneration(boolean isDefinitionChange) {
-        switchingDefinition = isDefinitionChange;
-        generation = null;
+    /** Lets sessions use the attached ledger, whose first batch must be published. Returns whether that is another ledger. */
+    boolean serveAttachedLedger() {
+        Ledger previous = servedLedger;
+        servedLedger = attachedLedger;
+        return !Objects.equals(previous, servedLedger);
+    }
+
+    void detachLedger() {
+        attachedLedger = null;
+        servedLedger = null;
         confirmation = null;
     }
 
     void confirmCurrent(long asOfNanos, History history) {
-        Generation current = generation;
+        Ledger current = servedLedger;
         if (current != null) {
             if (!isReady()) {
                 readySinceNanos = nanoClock.getAsLong();
             }
             confirmation = new Confirmation(current, asOfNanos, history);
         }
-    }
-
-    /** Returns true from a change of the definition until the first confirmation of the next generation. */
-    boolean isSwitchingDefinition() {
-        return switchingDefinition && confirmation == null;
     }
 
     boolean isReady() {
@@ -63,8 +69,9 @@ final class Readiness {
                 && nowNanos - sinceNanos >= duration.toNanos();
     }
 
-    boolean isCurrent(Generation candidate) {
-        return candidate.equals(generation);
+    @Nullable
+    Ledger getServedLedger() {
+        return servedLedger;
     }
 
     @Nullable

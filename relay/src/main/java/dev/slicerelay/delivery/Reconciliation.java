@@ -1,6 +1,7 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.ledger.Comparison;
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.PlanBuilder;
 import dev.slicerelay.ledger.SliceView;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the slowest office repeats it only once.
  */
 final class Reconciliation implements AutoCloseable {
-    private final Generation generation;
+    private final Ledger ledger;
     private final String officeId;
     private final Position from;
     private final long id;
@@ -32,17 +33,17 @@ final class Reconciliation implements AutoCloseable {
     private @Nullable Comparison comparison;
     private boolean wasRevoked;
 
-    Reconciliation(Generation generation, String officeId, Position from, long id, BitSet comparedTables) {
+    Reconciliation(Ledger ledger, String officeId, Position from, long id, BitSet comparedTables) {
         this.comparedTables = comparedTables;
         this.id = id;
-        this.generation = generation;
+        this.ledger = ledger;
         this.officeId = officeId;
         this.from = from;
-        builder = generation.ledger().createPlanBuilder();
+        builder = ledger.createPlanBuilder();
     }
 
-    Generation getGeneration() {
-        return generation;
+    Ledger getLedger() {
+        return ledger;
     }
 
     /** Returns the id of its inspections and of the transfer that follows them. */
@@ -70,7 +71,7 @@ final class Reconciliation implements AutoCloseable {
                                 .mapToObj(InventoryQuery.Scope::forTable)
                                 .toList(),
                         true)
-                : Comparison.createFirstQuery(generation.ledger().getSchema(), true);
+                : Comparison.createFirstQuery(ledger.getSchema(), true);
     }
 
     boolean isPartial() {
@@ -86,16 +87,16 @@ final class Reconciliation implements AutoCloseable {
             return null;
         }
         if (view == null || comparison == null) {
-            view = generation.ledger().openView(officeId);
-            if (isPartial() && !generation.ledger().writeChanges(view, from, comparedTables, builder)) {
+            view = ledger.openView(officeId);
+            if (isPartial() && !ledger.writeChanges(view, from, comparedTables, builder)) {
                 restartComparison();
                 comparedTables.clear();
                 return null;
             }
             if (wasRevoked) {
-                generation.ledger().detachView(view);
+                ledger.detachView(view);
             }
-            comparison = generation.ledger().startComparison(view, getQuery(), true, builder);
+            comparison = ledger.startComparison(view, getQuery(), true, builder);
         }
         comparison.processAnswer(answer);
         if (comparison.isComplete()) {
@@ -109,7 +110,7 @@ final class Reconciliation implements AutoCloseable {
         close();
         view = null;
         comparison = null;
-        builder = generation.ledger().createPlanBuilder();
+        builder = ledger.createPlanBuilder();
     }
 
     @Override

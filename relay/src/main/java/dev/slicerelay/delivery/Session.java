@@ -11,6 +11,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.OfficeReport;
+import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ final class Session implements Link.Listener {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Message.Heartbeat.INTERVAL_MILLIS);
     private static final long ADMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long ADMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long SWITCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
     private static final long RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_PENDING_EXCEPTION_PAGES = 4;
@@ -49,9 +50,6 @@ final class Session implements Link.Listener {
     private final Grant grant;
     private final SessionExecutor executor;
     private final long connectedNanos;
-
-    /** Whether the connection was made while the relay switched to another definition. */
-    private final boolean awaitsSwitch;
 
     private SessionState state = new Admitting(Work.createNone());
     private OfficeReport report;
@@ -94,7 +92,7 @@ final class Session implements Link.Listener {
         };
         connectedNanos = nanoClock.getAsLong();
         lastMessageNanos = connectedNanos;
-        awaitsSwitch = readiness.isSwitchingDefinition();
+
         status = computeStatus();
     }
 
@@ -194,20 +192,16 @@ final class Session implements Link.Listener {
 
     private void admitOffice() {
         Readiness.Confirmation confirmation = readiness.getConfirmation();
-        long timeoutNanos = awaitsSwitch ? SWITCH_TIMEOUT_NANOS : ADMISSION_TIMEOUT_NANOS;
-        if ((confirmation == null && !awaitsSwitch) || nanoClock.getAsLong() - connectedNanos > timeoutNanos) {
+        if (confirmation == null || nanoClock.getAsLong() - connectedNanos > ADMISSION_TIMEOUT_NANOS) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay is not current with the source");
-        } else if (confirmation == null
-                || confirmation.asOfNanos() - connectedNanos <= 0
-                || !tryAdmitOffice(confirmation)) {
+        } else if (confirmation.asOfNanos() - connectedNanos <= 0 || !tryAdmitOffice(confirmation)) {
             executor.scheduleTask(this::admitOffice, ADMISSION_RETRY_NANOS);
         }
     }
 
     /** Welcomes or rejects the office, or returns false if that cannot be decided yet. */
     private boolean tryAdmitOffice(Readiness.Confirmation confirmation) {
-        Generation generation = confirmation.generation();
-        Ledger ledger = generation.ledger();
+        Ledger ledger = confirmation.ledger();
         Position position = hello.report().position();
         boolean inHistory = confirmation.history().containsPosition(position) && ledger.matchesPosition(position);
         if (!inHistory && !confirmation.history().supersedesPosition(position, hello.acceptedMicros())) {
@@ -221,18 +215,20 @@ final class Session implements Link.Listener {
         OptionalInt slot = inHistory && position.horizon() > ledger.getHead().horizon()
                 ? OptionalInt.empty()
                 : ledger.tryFindSlot(hello.officeId());
-        if (slot.isEmpty() || (grant.scope() == Grant.Scope.ABSENT && slot.getAsInt() != Slices.NOT_FOUND)) {
+        if (slot.isEmpty()
+                || ledger.hasSuccessor()
+                || (grant.scope() == Grant.Scope.ABSENT && slot.getAsInt() != Slices.NOT_FOUND)) {
             return false;
         }
-        boolean needsMigration = hello.schemaHash() != generation.schemaHash();
+        boolean needsMigration = hello.schemaHash() != SchemaCodec.hashSchema(ledger.getSchema());
         link.send(new Message.Welcome(
                 needsMigration ? ledger.getSchema() : null,
                 confirmation.history().acceptedMicros(),
                 relayId));
         link.flush();
-        DeliveryLoop loop = loopFactory.createLoop(link, executor, generation, hello.officeId(), grant, () -> report);
+        DeliveryLoop loop = loopFactory.createLoop(link, executor, ledger, hello.officeId(), grant, () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();
-        enterState(new Serving(generation, loop));
+        enterState(new Serving(loop));
         loop.start(
                 hello,
                 slot.getAsInt(),
@@ -243,7 +239,7 @@ final class Session implements Link.Listener {
     }
 
     private void onTick() {
-        if (isGenerationReplaced()) {
+        if (isLedgerDetached()) {
             rejectOffice(Rejection.Reason.UNAVAILABLE, "the relay has replaced its store");
         } else if (pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES
                 && nanoClock.getAsLong() - lastMessageNanos > silenceTimeout.toNanos()) {
@@ -275,12 +271,12 @@ final class Session implements Link.Listener {
         return TICK_NANOS;
     }
 
-    private boolean isGenerationReplaced() {
-        return state instanceof Serving serving && !readiness.isCurrent(serving.generation());
+    private boolean isLedgerDetached() {
+        return state instanceof Serving serving && serving.loop().isLedgerDetached();
     }
 
     private void handleFailure(Throwable failure) {
-        if (!isGenerationReplaced()) {
+        if (!isLedgerDetached()) {
             LOG.warn("Closing the connection of office {}: {}", hello.officeId(), failure.toString());
             LOG.debug("Cause of the closed connection", failure);
         }

@@ -8,7 +8,7 @@ sealed interface SessionState {
     record Admitting(CompletableFuture<Work> inheritedWork) implements SessionState {}
 
     /** The office is admitted, and the loop owns the work. */
-    record Serving(Generation generation, DeliveryLoop loop) implements SessionState {}
+    record Serving(DeliveryLoop loop) implements SessionState {}
 
     /** The connection has ended. The session holds the unfinished work until the office reconnects or it expires. */
     record Closed(CompletableFuture<Work> suspendedWork) implements SessionState {}

@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RowGroup;
 import dev.slicerelay.model.Position;
@@ -19,7 +20,8 @@ final class Transfer implements AutoCloseable {
     /** The id of a transfer that is small enough to resend instead of resuming. */
     static final long INLINE_ID = 0;
 
-    private final Generation generation;
+    private final Ledger ledger;
+    private final ChunkEncoder encoder;
     private final String officeId;
     private final Position from;
     private final long id;
@@ -37,18 +39,26 @@ final class Transfer implements AutoCloseable {
     private record Cursor(int plan, int group, int row, long sentRowCount, long sentByteCount) {}
 
     /** Takes ownership of {@code plan}. */
-    Transfer(Generation generation, String officeId, Position from, long id, SessionStatus.Phase phase, Plan plan) {
-        this.generation = generation;
+    Transfer(
+            Ledger ledger,
+            ChunkEncoder encoder,
+            String officeId,
+            Position from,
+            long id,
+            SessionStatus.Phase phase,
+            Plan plan) {
+        this.ledger = ledger;
+        this.encoder = encoder;
         this.officeId = officeId;
         this.from = from;
         this.id = id;
         this.phase = phase;
-        filter = new ResumeFilter(generation.ledger(), officeId);
+        filter = new ResumeFilter(ledger, officeId);
         plans.add(plan);
     }
 
-    Generation getGeneration() {
-        return generation;
+    Ledger getLedger() {
+        return ledger;
     }
 
     Position getFrom() {
@@ -132,8 +142,7 @@ final class Transfer implements AutoCloseable {
 
     /** Appends the changes since the last plan, or returns false if the ledger cannot give them. */
     boolean appendCatchUp() {
-        Plan plan =
-                generation.ledger().planContinuation(officeId, getTarget(), filter.listOmittedRows(plans.getLast()));
+        Plan plan = ledger.planContinuation(officeId, getTarget(), filter.listOmittedRows(plans.getLast()));
         if (plan == null) {
             return false;
         }
@@ -149,7 +158,7 @@ final class Transfer implements AutoCloseable {
         long endByteCount = getSentByteCount() + maxBytes;
         while (!isPlanSent() && getSentByteCount() < endByteCount) {
             RowGroup group = readGroup();
-            if (generation.encoder().getLargeRowBytes(group, cursors.getLast().row()) > 0) {
+            if (encoder.getLargeRowBytes(group, cursors.getLast().row()) > 0) {
                 break;
             }
             chunks.add(encodeNextChunk(group));
@@ -163,10 +172,9 @@ final class Transfer implements AutoCloseable {
             releaseBudget();
         }
         RowGroup group = readGroup();
-        int byteCount =
-                generation.encoder().getLargeRowBytes(group, cursors.getLast().row());
+        int byteCount = encoder.getLargeRowBytes(group, cursors.getLast().row());
         hasBudgetRequest |= byteCount > 0;
-        awaitsBudget = byteCount > 0 && !generation.encoder().getBudget().tryReserveBytes(this, byteCount);
+        awaitsBudget = byteCount > 0 && !encoder.getBudget().tryReserveBytes(this, byteCount);
         if (awaitsBudget) {
             return List.of();
         }
@@ -182,7 +190,7 @@ final class Transfer implements AutoCloseable {
     /** Records that no link holds the chunks encoded so far. */
     void releaseBudget() {
         if (hasBudgetRequest) {
-            generation.encoder().getBudget().releaseBytes(this);
+            encoder.getBudget().releaseBytes(this);
             hasBudgetRequest = false;
         }
     }
@@ -199,7 +207,7 @@ final class Transfer implements AutoCloseable {
 
     private Chunk encodeNextChunk(RowGroup group) {
         Cursor cursor = cursors.getLast();
-        ChunkEncoder encoder = generation.encoder();
+
         Chunk chunk;
         int rowCount;
         if (isStale()) {
@@ -227,7 +235,8 @@ final class Transfer implements AutoCloseable {
         return cursors.getLast().group() == plans.getLast().getGroupCount();
     }
 
-    private boolean isStale() {
+    /** Returns whether the plan is older than the connection, so that the transfer still reads the ledger's head. */
+    boolean isStale() {
         return getTarget().horizon() < requiredHorizon;
     }
 }

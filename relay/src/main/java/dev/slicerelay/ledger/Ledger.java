@@ -143,6 +143,10 @@ public final class Ledger {
         return new Ledger(this, nextSchema);
     }
 
+    public boolean hasSuccessor() {
+        return hasSuccessor;
+    }
+
     /** Returns the summary for {@link #continueFrom}, which the caller closes. The capture thread calls it between batches. */
     public StoreSummary summarizeStore() {
         StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
@@ -233,23 +237,6 @@ public final class Ledger {
             }
         }
         return tables;
-    }
-
-    /**
-     * Converts {@code tables} from indexes in the schema at {@code position} to indexes in this ledger's schema. It may omit a
-     * table that is compared in any case.
-     */
-    public BitSet convertTableIndexes(Position position, List<Integer> tables) {
-        RebuildDifference rebuild = rebuildDifference;
-        boolean crossesRebuild = rebuild.positions().contains(position);
-        BitSet converted = new BitSet();
-        tables.stream()
-                .mapToInt(table ->
-                        crossesRebuild ? rebuild.newTablesByOld().getOrDefault(table, Slices.NOT_FOUND) : table)
-                .filter(table ->
-                        table != Slices.NOT_FOUND && table < schema.tables().size())
-                .forEach(converted::set);
-        return converted;
     }
 
     private BatchWindow.@Nullable Pin pinHorizon(long horizon) {

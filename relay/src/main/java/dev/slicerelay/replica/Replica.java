@@ -16,7 +16,6 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
-import dev.slicerelay.protocol.Message.Rejection.Reason;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,9 +94,8 @@ public final class Replica implements ChangeSink, AutoCloseable {
         Mirror previous = mirror;
         boolean isDefinitionChange =
                 previous != null && previous.getDefinition().id() != definition.id();
-        hub.detachLedger(
-                isDefinitionChange ? Reason.DEFINITION_CHANGED : Reason.UNAVAILABLE,
-                "the relay is rebuilding its store from the source");
+        hub.detachLedger("the relay is rebuilding its store from the source");
+
         Contents current = contents;
         if (!isDefinitionChange) {
             // The previous attempt may have failed for lack of the disk space that the summary takes.
@@ -179,11 +177,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
         switchSchema(definition.getOfficeSchema());
     }
 
-    /** Ends the sessions of any other schema. Offices are admitted again after the next {@link #confirmCurrent}. */
+    /** Sessions move to {@code schema} after the next batch or confirmation. */
     private void switchSchema(Schema schema) {
         Contents current = requireNonNull(contents);
         if (!schema.equals(current.ledger().getSchema())) {
-            hub.detachLedger(Reason.DEFINITION_CHANGED, "the schema has changed");
+
             Ledger ledger = current.ledger().createSuccessor(schema);
             contents = new Contents(current.mirror(), ledger, current.readLock());
             hub.attachLedger(ledger, current.mirror().getRowCount());
@@ -265,7 +263,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Ends all sessions and frees the store. The replica can be opened or rebuilt again. */
     @Override
     public void close() {
-        hub.detachLedger(Reason.UNAVAILABLE, "the relay has closed its store");
+        hub.detachLedger("the relay has closed its store");
         closeStore();
         discardPreviousStore();
     }

@@ -52,6 +52,8 @@ final class PromiseChecker {
     void checkMessage(OfficeState state, Message message) {
         if (message instanceof Message.Welcome welcome) {
             connectionSchema = welcome.schema() == null ? state.schema() : welcome.schema();
+        } else if (message instanceof Message.NewSchema next) {
+            connectionSchema = next.schema();
         } else if (message instanceof Message.Commit commit) {
             requirePromise(
                     source.getState(commit.to()).definition.schema().equals(connectionSchema),

@@ -131,7 +131,7 @@ final class SimulatedConnection {
         public void send(Message message) {
             if (message instanceof Message.Rejection rejection) {
                 checkRejection(rejection);
-            } else if (message instanceof Message.Welcome) {
+            } else if (message instanceof Message.Welcome || message instanceof Message.NewSchema) {
                 welcomingContents = instance.replica().getContents();
             }
             if (!isRelayEndClosed) {

@@ -82,17 +82,30 @@ final class RecordingOffice implements AutoCloseable {
         return false;
     }
 
-    /** Handles one message. Fails on the deletion of a key that this office never received. */
     Message receiveMessage() throws IOException {
-        Message message = requireNonNull(socket).readMessage(TIMEOUT_MILLIS);
+        Message message = readMessage();
+        handleMessage(message);
+        return message;
+    }
+
+    Message readMessage() throws IOException {
+        return requireNonNull(socket).readMessage(TIMEOUT_MILLIS);
+    }
+
+    void sendHeartbeat() throws IOException {
+        requireNonNull(socket).writeMessage(new Message.Heartbeat(true));
+    }
+
+    /** Fails on the deletion of a key that this office never received. */
+    void handleMessage(Message message) throws IOException {
         switch (message) {
+            case Message.NewSchema(Schema next) -> schema = next;
             case Message.Welcome welcome when welcome.schema() != null -> schema = welcome.schema();
             case Message.Chunk chunk -> recordChunk(requireNonNull(schema), chunk);
-            case Message.Heartbeat _ -> socket.writeMessage(new Message.Heartbeat(true));
+            case Message.Heartbeat _ -> sendHeartbeat();
             default -> {}
         }
         session.onMessage(message);
-        return message;
     }
 
     void closeConnection() {

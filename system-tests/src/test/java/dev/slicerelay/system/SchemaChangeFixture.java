@@ -77,8 +77,8 @@ final class SchemaChangeFixture implements AfterEachCallback {
     }
 
     private void startNodes(int relayCount) {
-        // A relay ends its sessions while it rebuilds or switches to another schema.
-        base.allowWarning("will retry: (the relay is rebuilding its store|the schema has changed)");
+        // A relay ends its sessions while it rebuilds.
+        base.allowWarning("will retry: the relay is rebuilding its store");
         for (int index = 0; index < relayCount; index++) {
             cluster.startRelay();
         }

@@ -103,11 +103,8 @@ final class DatabaseWriter implements AutoCloseable {
         return local.pending().getCommittedCount(exceptionState);
     }
 
-    List<Integer> listExceptionTables() {
-        int tableCount = storedSchema == null ? 0 : storedSchema.tables().size();
-        return local.pending().listTables().stream()
-                .filter(table -> table < tableCount)
-                .toList();
+    List<Long> listStubTableIds() {
+        return local.pending().listStubTableIds();
     }
 
     List<Warning> listWarnings() throws SQLException {

@@ -81,7 +81,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     current.getExceptionCount(State.PARKED),
                     current.getExceptionCount(State.HELD),
                     current.getExceptionCount(State.RETAINED),
-                    current.listExceptionTables(),
+                    current.listStubTableIds(),
                     drift.isAuditRequested(),
                     deliveryError,
                     current.listWarnings());

@@ -15,6 +15,7 @@ import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -36,8 +37,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private final Dialect reader;
     private final @Nullable Schema stored;
     private final Schema schema;
-    /** A migration discards the exceptions, so under another schema the inventory has the real rows only. */
-    private final boolean sameSchema;
+    private final @Nullable ExceptionMigration exceptions;
 
     private final DriftMonitor drift;
     private final DriftMonitor.Mark mark;
@@ -54,13 +54,20 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
             throws SQLException {
         this.schema = schema;
         this.drift = drift;
-        sameSchema = schema.equals(stored);
+        boolean sameSchema = schema.equals(stored);
         orphanFree = sameSchema && drift.mayHaveOrphans();
         reader = backend.openReader();
         try {
             StateTables stateTables = new StateTables(reader);
             stateTables.readState();
             this.stored = stored == null || sameSchema ? stored : stateTables.readLocalSchema();
+            exceptions = stored == null
+                    ? null
+                    : new ExceptionMigration(
+                            stateTables,
+                            stateTables.readLocalSchema(),
+                            stored.tables().size(),
+                            schema);
             storedRowCount = sameSchema ? stateTables.countRetiredRows(schema) : 0;
         } catch (SQLException e) {
             reader.close();
@@ -82,7 +89,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
                 schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
             }
             TableMapping mapping = schemaMapping.mapTable(table);
-            long[] pendingKeyHashes = sameSchema ? scanPendingImages(table, consumer) : new long[0];
+            long[] pendingKeyHashes = exceptions == null ? new long[0] : scanPendingImages(exceptions, table, consumer);
             long rowCount = mapping == null || mapping.reloaded()
                     ? 0
                     : scanStoredRows(table, mapping, pendingKeyHashes, consumer);
@@ -103,10 +110,10 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     }
 
     /** Returns the sorted key hashes of the table's exceptions. */
-    private long[] scanPendingImages(int table, Consumer<Row> consumer) throws SQLException {
+    private long[] scanPendingImages(ExceptionMigration source, int table, Consumer<Row> consumer) throws SQLException {
         RowReader row = new RowReader(schema.getTable(table).columns());
         LongStream.Builder keyHashes = LongStream.builder();
-        new StateTables(reader).scanExceptions(table, change -> {
+        source.scanExceptions(table, change -> {
             keyHashes.add(Hashing.hashBytes(change.key));
             if (!change.isDelete()) {
                 RowStub stub = RowStub.findStub(row.wrap(change.getImage()));

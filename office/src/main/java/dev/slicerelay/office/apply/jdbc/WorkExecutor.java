@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.migration.TableRemovals;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
+import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
 import dev.slicerelay.office.apply.rows.PendingChanges;
@@ -150,12 +151,16 @@ final class WorkExecutor {
         if (sameSchema && removals.getLocalSchema().equals(previous.schema())) {
             return previous;
         }
-        // After a schema change, the relay sends the changes of replicated tables again.
+        // After a schema change, the orphans of replicated tables are looked for again.
         Map<Integer, Integer> keptTables = new TreeMap<>(removals.getRetiredIndexes());
         for (int table = 0; sameSchema && table < delivered.tables().size(); table++) {
             keptTables.put(table, table);
         }
-        stateTables.replaceSchema(delivered, removals.getLocalSchema(), keptTables);
+        Map<Integer, Integer> exceptionTables = new TreeMap<>(keptTables);
+        exceptionTables.putAll(
+                new ExceptionMigration(stateTables, previous.schema(), removals.getReplicatedCount(), delivered)
+                        .convertExceptions());
+        stateTables.replaceSchema(delivered, removals.getLocalSchema(), exceptionTables, keptTables);
         return LocalState.readState(dialect, stateTables);
     }
 
@@ -175,13 +180,16 @@ final class WorkExecutor {
                 new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
         if (!sameSchema) {
-            migration.scanChanges(bound, chunk -> applier.applyChunks(List.of(chunk), 0, 0));
+            migration.scanChanges(bound, state.pending(), chunk -> applier.applyChunks(List.of(chunk), 0, 0));
         }
         // A retry step reads the previous pending changes.
         if (work.isDelivery() || state.equals(work.previous())) {
             work.action().accept(applier);
         }
         if (!sameSchema) {
+            if (migration.hasChangedReferences()) {
+                state.pending().queueWaitingChanges();
+            }
             applier.finishChanges();
             List<ForeignKey> uncheckedKeys =
                     migration.listUncheckedKeys(work.previous().orphanTables());

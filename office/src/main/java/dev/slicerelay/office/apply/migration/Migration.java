@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +123,7 @@ public final class Migration {
         }
         discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
         keptAllRows = createdTables.isEmpty()
-                && schemaMapping.listRemovedTables().isEmpty()
+                && !schemaMapping.hasRemovedTables()
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
@@ -197,14 +199,15 @@ public final class Migration {
      * Visits the changes that must follow {@link #prepareTables} and precede the delivery's: the deletes from retired tables, and
      * the initial values of added columns that the office already had as local ones.
      */
-    public void scanChanges(BoundSchema bound, SqlSession.SqlConsumer<Message.Chunk> consumer) throws SQLException {
+    public void scanChanges(BoundSchema bound, PendingChanges pending, SqlSession.SqlConsumer<Message.Chunk> consumer)
+            throws SQLException {
         for (int table : removals.listBlockableTables()) {
-            TableChanges.scanChanges(dialect, bound.getTable(table), Operation.DELETE, Map.of(), consumer);
+            TableChanges.scanChanges(dialect, bound.getTable(table), pending, Operation.DELETE, Map.of(), consumer);
         }
         for (Map.Entry<Integer, Map<Integer, String>> entry : unwrittenValuesByTable.entrySet()) {
             if (!entry.getValue().isEmpty()) {
                 TableChanges.scanChanges(
-                        dialect, bound.getTable(entry.getKey()), Operation.UPDATE, entry.getValue(), consumer);
+                        dialect, bound.getTable(entry.getKey()), pending, Operation.UPDATE, entry.getValue(), consumer);
             }
         }
     }
@@ -214,6 +217,20 @@ public final class Migration {
             createIndexes(dialect.readCatalog(), unindexedTables::get);
             unindexedTables.clear();
         }
+    }
+
+    /** Returns whether a foreign key is added or removed, or one of its tables is renamed. */
+    public boolean hasChangedReferences() {
+        return stored != null && !describeReferences(stored).equals(describeReferences(schema));
+    }
+
+    private static Set<List<String>> describeReferences(Schema schema) {
+        return schema.foreignKeys().stream()
+                .map(key -> List.of(
+                        SchemaObjects.getForeignKeyName(schema, key),
+                        schema.getTable(key.childTable()).getDisplayName(),
+                        schema.getTable(key.parentTable()).getDisplayName()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the foreign keys that stored rows may violate: the new ones, and those of {@code storedOrphanTables}. */

@@ -2,7 +2,9 @@ package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
@@ -15,12 +17,10 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +40,9 @@ public final class SchemaMapping {
     private final Dialect dialect;
     private final LocalCatalog catalog;
     private final Schema schema;
-    private final boolean sameCatalog;
+
     private final List<Table> storedTables;
-    private final Map<Table, Table> previousTables;
+    private final SchemaDiff diff;
 
     /**
      * One column of the new schema.
@@ -124,16 +124,13 @@ public final class SchemaMapping {
         this.dialect = dialect;
         this.catalog = catalog;
         this.schema = schema;
-        sameCatalog = stored != null && stored.catalogId() == schema.catalogId();
+
         storedTables = stored == null ? List.of() : stored.tables();
-        previousTables = matchElements(storedTables, schema.tables(), sameCatalog, Table::id, Table::getDisplayName);
+        diff = SchemaDiff.between(stored == null ? new Schema(0, List.of(), List.of()) : stored, schema);
     }
 
-    /** Returns the stored schema's tables that are no longer replicated, parents first. */
-    List<Table> listRemovedTables() {
-        return storedTables.stream()
-                .filter(table -> !previousTables.containsValue(table))
-                .toList();
+    boolean hasRemovedTables() {
+        return diff.listRemovedTables().length > 0;
     }
 
     /** Returns null if the office database does not have the table. May scan the table if its types or key change. */
@@ -146,7 +143,8 @@ public final class SchemaMapping {
     @Nullable
     TableMapping mapTable(int tableIndex, boolean isRenumbered) throws SQLException {
         Table table = schema.getTable(tableIndex);
-        Table previous = previousTables.get(table);
+        int previousIndex = diff.getPreviousIndex(tableIndex);
+        Table previous = previousIndex == SchemaDiff.ABSENT ? null : storedTables.get(previousIndex);
         TableName name = dialect.getTableName(previous == null ? table : previous);
         LocalTable local = catalog.findTable(name);
         boolean isNameReused = previous == null
@@ -158,8 +156,14 @@ public final class SchemaMapping {
             requireAdoptable(local);
         }
         Table known = previous == null ? table : previous;
-        Map<Column, Column> previousColumns = matchElements(
-                known.columns(), table.columns(), sameCatalog && known.id() == table.id(), Column::id, Column::name);
+        TableDiff tableDiff = previous == null ? TableDiff.between(table, table) : diff.getTable(tableIndex);
+        Map<Column, Column> previousColumns = new HashMap<>();
+        for (int column = 0; column < table.columns().size(); column++) {
+            if (tableDiff.getPreviousColumn(column) != SchemaDiff.ABSENT) {
+                previousColumns.put(
+                        table.columns().get(column), known.columns().get(tableDiff.getPreviousColumn(column)));
+            }
+        }
         TableMapping mapping = mapColumns(table, previous, local, previousColumns);
         return previous != null && mapping.keyChanged() && !isRenumbered
                 ? mapKeyByName(mapping, previous, previousColumns)
@@ -271,23 +275,5 @@ public final class SchemaMapping {
                         .hasRows("SELECT 1 FROM " + local.name().toSql() + " GROUP BY "
                                 + SqlText.joinEach(key, ", ", ColumnMapping::expression) + " HAVING count(*) > 1 OR "
                                 + SqlText.joinEach(key, " OR ", column -> column.expression() + " IS NULL"));
-    }
-
-    /** Maps each element of {@code current} to its predecessor: by id if {@code byId}, and the remaining ones by name. */
-    private static <T> Map<T, T> matchElements(
-            List<T> previous, List<T> current, boolean byId, Function<T, Object> idOf, Function<T, Object> nameOf) {
-        Map<T, T> matches = new HashMap<>();
-        Set<T> unmatched = new HashSet<>(previous);
-        for (Function<T, Object> identify : byId ? List.of(idOf, nameOf) : List.of(nameOf)) {
-            Map<Object, T> candidates = new HashMap<>();
-            unmatched.forEach(element -> candidates.put(identify.apply(element), element));
-            for (T element : current) {
-                T candidate = candidates.get(identify.apply(element));
-                if (candidate != null && !matches.containsKey(element) && unmatched.remove(candidate)) {
-                    matches.put(element, candidate);
-                }
-            }
-        }
-        return matches;
     }
 }

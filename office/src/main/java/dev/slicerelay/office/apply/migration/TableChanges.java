@@ -2,10 +2,12 @@ package dev.slicerelay.office.apply.migration;
 
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.ChunkCodec;
@@ -40,13 +42,15 @@ final class TableChanges {
     }
 
     /**
-     * Passes an update or a delete of each row to {@code consumer}.
+     * Passes an update or a delete of each row to {@code consumer}. An update skips the rows that have a {@code pending}
+     * change, which it would replace.
      *
      * @param expressions the new values of an update, by column index
      */
     static void scanChanges(
             Dialect dialect,
             BoundTable table,
+            PendingChanges pending,
             Operation operation,
             Map<Integer, String> expressions,
             SqlSession.SqlConsumer<Message.Chunk> consumer)
@@ -63,10 +67,13 @@ final class TableChanges {
                         definitions.get(column), expressions.getOrDefault(column, table.getSqlColumn(column))));
         try (SpillBuffer storage = new SpillBuffer(Path.of(System.getProperty("java.io.tmpdir")), MAX_CHUNK_BYTES)) {
             TableChanges changes = new TableChanges(table, operation, storage);
-            dialect.getSession()
-                    .scanRows(
-                            "SELECT " + outputs + " FROM " + table.getSqlName(),
-                            result -> changes.addImage(decoder.mapRow(result)));
+            dialect.getSession().scanRows("SELECT " + outputs + " FROM " + table.getSqlName(), result -> {
+                byte[] image = decoder.mapRow(result);
+                if (operation == Operation.DELETE
+                        || !pending.hasChange(table.getIndex(), RowWriter.extractKey(table.getTable(), image))) {
+                    changes.addImage(image);
+                }
+            });
             changes.finishChunk();
             for (StoredChunk chunk : changes.chunks) {
                 consumer.accept(new Message.Chunk(

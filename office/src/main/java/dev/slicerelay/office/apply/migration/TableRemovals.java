@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
@@ -59,8 +60,8 @@ public final class TableRemovals {
         this.replicatedCount = replicatedCount;
         this.delivered = delivered;
         catalog = dialect.readCatalog();
-        for (Table table : new SchemaMapping(dialect, catalog, stored, delivered).listRemovedTables()) {
-            int index = stored.tables().indexOf(table);
+        for (int index : SchemaDiff.between(stored, delivered).listRemovedTables()) {
+            Table table = stored.getTable(index);
             LocalTable local = catalog.findTable(dialect.getTableName(table));
             removedTables.set(index, local != null && (index < replicatedCount || isIntact(table, local)));
         }
@@ -89,6 +90,11 @@ public final class TableRemovals {
     /** Returns the new index of each table that was already retired and stays so, by its stored index. */
     public Map<Integer, Integer> getRetiredIndexes() {
         return localIndexes.tailMap(replicatedCount);
+    }
+
+    /** Returns the number of replicated tables in the stored schema. */
+    public int getReplicatedCount() {
+        return replicatedCount;
     }
 
     LocalCatalog getCatalog() {

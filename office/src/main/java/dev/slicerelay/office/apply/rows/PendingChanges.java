@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ExceptionEntry.State;
 import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.office.apply.catalog.Reference;
@@ -12,6 +13,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sqlite.SqliteSessions;
+import dev.slicerelay.protocol.RowStub;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ public final class PendingChanges implements AutoCloseable {
     private final Schema schema;
     private final BitSet tablesWithChanges = new BitSet();
     private final BitSet tablesWithUpserts = new BitSet();
+    private final BitSet tablesWithStubs = new BitSet();
     /** The hashes of the changes' labels and referenced values, and the complement for their blockers. It is cleared when there are none. */
     private BloomFilter filter = new BloomFilter();
 
@@ -84,6 +87,19 @@ public final class PendingChanges implements AutoCloseable {
         return tablesWithChanges.isEmpty()
                 ? List.of()
                 : tablesWithChanges.stream().boxed().toList();
+    }
+
+    /** Returns a superset of the ids of the tables that have a {@link RowStub}. */
+    public List<Long> listStubTableIds() {
+        return tablesWithStubs.isEmpty()
+                ? List.of()
+                : tablesWithStubs.stream()
+                        .mapToObj(table -> schema.getTable(table).id())
+                        .toList();
+    }
+
+    public boolean hasChange(int table, byte[] key) throws SQLException {
+        return mayHaveChanges(table) && findChange(table, key) != null;
     }
 
     boolean mayHaveChanges(int table) {
@@ -175,6 +191,9 @@ public final class PendingChanges implements AutoCloseable {
             return;
         }
         tablesWithUpserts.set(change.table);
+        if (RowStub.findStub(new RowReader(schema.getTable(change.table).columns()).wrap(change.getImage())) != null) {
+            tablesWithStubs.set(change.table);
+        }
         for (Reference reference : referencesByParent.getOrDefault(change.table, List.of())) {
             byte[] value = reference.encodeParent(change.getImage());
             if (value != null) {
@@ -223,6 +242,13 @@ public final class PendingChanges implements AutoCloseable {
         getSession().executeUpdate("UPDATE change SET phase = ? WHERE NOT definite", Phase.QUEUED.ordinal());
         for (int[] cycle : new ChangeGraph(readBlockerEdges()).listCycles()) {
             queueChanges(cycle);
+        }
+    }
+
+    /** Queues every held and retained change, because its reference may be gone. */
+    public void queueWaitingChanges() throws SQLException {
+        if (!tablesWithChanges.isEmpty()) {
+            getSession().executeUpdate("UPDATE change SET phase = ? WHERE state <> 'PARKED'", Phase.QUEUED.ordinal());
         }
     }
 
@@ -411,6 +437,7 @@ public final class PendingChanges implements AutoCloseable {
                     "SELECT 1 FROM change WHERE phase = ? AND table_index = ?", Phase.SAVED.ordinal(), table)) {
                 tablesWithChanges.clear(table);
                 tablesWithUpserts.clear(table);
+                tablesWithStubs.clear(table);
             }
         }
         for (State state : State.values()) {

@@ -140,29 +140,48 @@ public final class StateTables {
     }
 
     /**
-     * Stores both schemas, and deletes the exceptions and orphan entries, whose keys and images follow the previous ones.
-     *
-     * @param keptTables the tables whose entries stay, as a map from the previous index to the new one
+     * Stores both schemas. Each map has the new index of the tables whose entries stay, by their previous index. The
+     * exceptions and orphan entries of other tables are deleted.
      */
-    public void replaceSchema(Schema schema, Schema localSchema, Map<Integer, Integer> keptTables) throws SQLException {
+    public void replaceSchema(
+            Schema schema,
+            Schema localSchema,
+            Map<Integer, Integer> exceptionTables,
+            Map<Integer, Integer> orphanTables)
+            throws SQLException {
+        renumberEntries("_slicerelay_exception", exceptionTables);
+        renumberEntries("_slicerelay_orphan", orphanTables);
+        session.executeSql("DELETE FROM _slicerelay_schema");
+        session.executeUpdate(
+                "INSERT INTO _slicerelay_schema VALUES (1, ?, ?)",
+                SchemaCodec.encodeSchema(schema),
+                localSchema.equals(schema) ? null : SchemaCodec.encodeSchema(localSchema));
+    }
+
+    private void renumberEntries(String table, Map<Integer, Integer> keptTables) throws SQLException {
         String newIndex = "CASE table_index WHEN -1 THEN -1"
                 + SqlText.joinEach(
                         List.copyOf(keptTables.entrySet()),
                         "",
                         entry -> " WHEN " + entry.getKey() + " THEN " + entry.getValue())
                 + " END";
-        for (String table : List.of("_slicerelay_exception", "_slicerelay_orphan")) {
-            exceptionWriteCount += session.executeUpdate("DELETE FROM " + table + " WHERE " + newIndex + " IS NULL");
-            session.executeUpdate(
-                    "UPDATE " + table + " SET table_index = -1 - " + newIndex + " WHERE table_index <> " + newIndex);
-            // The negative indexes have avoided conflicts with rows that had not moved yet.
-            session.executeUpdate("UPDATE " + table + " SET table_index = -1 - table_index WHERE table_index < 0");
-        }
-        session.executeSql("DELETE FROM _slicerelay_schema");
+        exceptionWriteCount += session.executeUpdate("DELETE FROM " + table + " WHERE " + newIndex + " IS NULL");
         session.executeUpdate(
-                "INSERT INTO _slicerelay_schema VALUES (1, ?, ?)",
-                SchemaCodec.encodeSchema(schema),
-                localSchema.equals(schema) ? null : SchemaCodec.encodeSchema(localSchema));
+                "UPDATE " + table + " SET table_index = -1 - " + newIndex + " WHERE table_index <> " + newIndex);
+        // The negative indexes have avoided conflicts with rows that had not moved yet.
+        session.executeUpdate("UPDATE " + table + " SET table_index = -1 - table_index WHERE table_index < 0");
+    }
+
+    List<Integer> listExceptionTables() throws SQLException {
+        return session.queryList("SELECT DISTINCT table_index FROM _slicerelay_exception", result -> result.getInt(1));
+    }
+
+    void updateException(Schema schema, Change change) throws SQLException {
+        exceptionWriteCount += session.executeUpdate(
+                "UPDATE _slicerelay_exception SET image = ?, label = ? WHERE id = ?",
+                change.image,
+                escapeText(Labels.formatLabel(schema.getTable(change.table), change.key)),
+                change.id);
     }
 
     public boolean hasExceptions(int table) throws SQLException {
@@ -221,7 +240,7 @@ public final class StateTables {
         scanChanges("", consumer);
     }
 
-    public void scanExceptions(int table, SqlConsumer<Change> consumer) throws SQLException {
+    void scanExceptions(int table, SqlConsumer<Change> consumer) throws SQLException {
         scanChanges(" WHERE table_index = " + table, consumer);
     }
 

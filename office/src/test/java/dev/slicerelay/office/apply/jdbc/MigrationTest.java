@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.Schema;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,11 +109,52 @@ class MigrationTest extends OfficeTestBase {
         office.addRefusal("item", "INSERT", "new.code = 'bad'");
         office.deliverChanges("+item|3|bad|Corn");
         long version = office.getDatabase().getExceptionVersion();
-        selectSchema("item: id integer; code text unique", PART);
+        selectSchema("item: id integer; code text unique; name#4 text", PART);
         office.deliverChanges();
 
         assertThat(office.listExceptions()).isEmpty();
         assertThat(office.getDatabase().getExceptionVersion()).isNotEqualTo(version);
+    }
+
+    @Test
+    void keepsExceptionsThroughMigrationThatResendsNothing() throws SQLException {
+        office.addRefusal("item", "INSERT", "new.code = 'bad'");
+        office.executeSql("CREATE TABLE note (item_id integer REFERENCES item)", "INSERT INTO note VALUES (2)");
+        office.deliverChanges("+item|3|bad|Corn", "+part|3|3", "-item|2");
+        selectSchema(
+                "unit#9: id integer",
+                "article#1: id bigint; code text unique; tier#4 integer",
+                "part#2: id integer; item_id integer > article.id");
+        List<String> rows = List.of("article|1|a|null", "article|3|bad|null", "part|1|1", "part|3|3");
+
+        assertThat(office.computeDifference(rows)).isEmpty();
+        office.deliverChanges();
+        office.restartOffice();
+        assertThat(office.computeDifference(rows)).isEmpty();
+        assertThat(office.queryRows("SELECT state, label, blocker FROM _slicerelay_exception"))
+                .containsExactlyInAnyOrder(
+                        "PARKED|article(3)|", "HELD|part(3)|article(3)", "RETAINED|article(2)|note(2)");
+
+        office.dropRefusal("item", "INSERT");
+        office.executeSql("DELETE FROM note");
+        office.retryExceptions();
+        assertThat(office.listExceptions()).isEmpty();
+        assertThat(office.computeDifference(rows)).isEmpty();
+    }
+
+    @Test
+    void releasesHeldRowWhenItsForeignKeyIsDropped() throws SQLException {
+        office.addRefusal("item", "INSERT", "new.code = 'bad'");
+        office.deliverChanges("+item|3|bad|Corn", "+part|3|3");
+        selectSchema(ITEM, "part: id integer; item_id integer");
+        office.deliverChanges();
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|3");
+        assertThat(office.queryRows("SELECT item_id FROM part WHERE id = 3")).containsExactly("3");
+
+        selectSchema(ITEM, PART);
+        office.deliverChanges();
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|3", "HELD part|3");
     }
 
     @Test
@@ -210,7 +252,8 @@ class MigrationTest extends OfficeTestBase {
             office.reconcileRows();
             selectSchema(ITEM, PART, "tag: id integer");
 
-            assertThat(office.reconcileRows("tag|1", "tag|2")).isEqualTo(round == 0 ? 2 : 1);
+            assertThat(office.reconcileRows("tag|1", "tag|2")).isEqualTo(2);
+            assertThat(office.listExceptions()).isEmpty();
 
             office.executeSql("INSERT INTO note VALUES (1)");
         }
