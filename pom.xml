@@ -23,6 +23,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test JVM for every two cores. -->
     <forkCount>0.5C</forkCount>
+    <!-- C2 costs a short-lived JVM more than it saves (journal/test-time.md). Clear these for a long run. -->
+    <test.java.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.java.options>
+    <test.node.options>-XX:TieredStopAtLevel=1</test.node.options>
     <!-- -Werror stops at the first file with a warning. -Dwarnings.option=-g lists them all. -->
     <warnings.option>-Werror</warnings.option>
     <!-- bin/slicerelay builds in a directory of its own, so it can run during another Maven build. -->
@@ -211,7 +214,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g ${test.java.options}</argLine>
+          <environmentVariables>
+            <SLICERELAY_JAVA_OPTS>${test.node.options}</SLICERELAY_JAVA_OPTS>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <slicerelay.launcher>${maven.multiModuleProjectDirectory}/bin/slicerelay</slicerelay.launcher>

@@ -23,7 +23,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /** Serves the web console, the metrics and the health checks. One port accepts both HTTP and HTTPS. */
 public final class ConsoleServer implements AutoCloseable {
@@ -33,7 +32,7 @@ public final class ConsoleServer implements AutoCloseable {
     private final EventLoopGroup eventLoop =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("console", true), NioIoHandler.newFactory());
     private final ChannelGroup connections = new DefaultChannelGroup(eventLoop.next());
-    private final TlsContexts tlsContexts = new TlsContexts(UnaryOperator.identity());
+    private final TlsContexts tlsContexts = new TlsContexts();
     private final Authenticator authenticator;
     private final FleetMonitor monitor;
     private final Routes routes;

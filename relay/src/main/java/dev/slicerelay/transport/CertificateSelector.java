@@ -9,10 +9,8 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SniHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Promise;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +28,7 @@ final class CertificateSelector {
 
     private final Authenticator authenticator;
     private final Executor handshakeExecutor;
-    private final TlsContexts contexts = new TlsContexts(builder -> builder.sslProvider(SslProvider.JDK)
-            .protocols(TlsClient.PROTOCOL)
-            .ciphers(List.of(TlsClient.CIPHER_SUITE)));
+    private final TlsContexts contexts = new TlsContexts(TlsClient.PROTOCOL, TlsClient.CIPHER_SUITE);
 
     /** Runs the handshakes' computation on {@code handshakeExecutor}, so that a burst of them delays no delivery. */
     CertificateSelector(Authenticator authenticator, Executor handshakeExecutor) {

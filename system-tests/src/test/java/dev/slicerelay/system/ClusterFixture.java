@@ -67,7 +67,7 @@ public final class ClusterFixture implements AfterEachCallback {
 
     public ClusterFixture(Database source) {
         this.source = source;
-        // C2 takes a third of a short-lived relay's CPU time. The demo, benchmark and fault test keep it.
+        // C2 takes a third of a short-lived relay's CPU time.
         Launcher launcher = Launcher.fromSystemProperty().withJavaOption("-XX:TieredStopAtLevel=1");
         cluster = LocalCluster.create(launcher, ClusterFixture::runInProcess, source);
     }
