@@ -92,3 +92,4 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)
+- [The test suite's CPU time](test-time.md)
