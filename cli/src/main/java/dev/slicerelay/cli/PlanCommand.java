@@ -13,6 +13,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -23,7 +27,8 @@ import picocli.CommandLine.Option;
         name = "plan",
         description = {
             "Preview a rules file without changing anything.",
-            "Shows the tables reached and why, and the rows that sample offices would hold, gain and lose."
+            "Shows the tables reached and why, and the rows that sample offices would hold, gain and lose.",
+            "Suggests references that the schema does not declare."
         },
         footer = {"  slicerelay plan --rules rules.yaml", "  slicerelay plan --rules rules.yaml --office 7 --office 8"})
 final class PlanCommand extends SourceCommand {
@@ -43,6 +48,7 @@ final class PlanCommand extends SourceCommand {
         try (Progress _ = startProgress("Evaluating the rules at the source")) {
             plan = Planner.createPlan(
                     source,
+                    rules,
                     new Installer(source).compileRules(rules).definition(),
                     findInstalledDefinition(source),
                     officeIds);
@@ -89,6 +95,41 @@ final class PlanCommand extends SourceCommand {
                             counts.addRow(table.table(), table.rowCount(), table.gainedCount(), table.lostCount()));
             text.append('\n').append(counts);
         }
-        return text.toString();
+        return text + formatReferenceCosts(plan) + formatSuggestions(plan);
+    }
+
+    private static String formatReferenceCosts(RulesPlan plan) {
+        TextTable costs =
+                new TextTable("REFERENCE", "PARENT", "BRINGS", "follow: false REMOVES", "exclude: true REMOVES");
+        plan.referenceCosts()
+                .forEach(cost -> costs.addRow(
+                        cost.table() + " " + cost.columns(),
+                        cost.parent(),
+                        cost.tableCount(),
+                        cost.removedByUnfollowing(),
+                        cost.removedByExclusion()));
+        return plan.referenceCosts().isEmpty()
+                ? ""
+                : "\nOffices would receive " + Formats.formatCount(plan.tables().size(), "table")
+                        + ". These references bring the most:\n" + costs;
+    }
+
+    private static String formatSuggestions(RulesPlan plan) {
+        Set<String> reached =
+                plan.tables().stream().map(RulesPlan.TablePlan::table).collect(Collectors.toSet());
+        List<String> headings = List.of(
+                "From tables that offices would receive",
+                "To tables that offices would receive",
+                "Between other tables");
+        Map<Integer, StringBuilder> groups = new TreeMap<>();
+        for (RulesPlan.Suggestion suggestion : plan.suggestions()) {
+            int group = reached.contains(suggestion.table()) ? 0 : reached.contains(suggestion.parent()) ? 1 : 2;
+            groups.computeIfAbsent(group, _ -> new StringBuilder("  # " + headings.get(group) + "\n"))
+                    .append("  " + suggestion.entry() + "\n");
+        }
+        return groups.isEmpty()
+                ? ""
+                : "\nColumn names suggest these references. None is applied; copy the right ones to the rules file.\nreferences:\n"
+                        + String.join("", groups.values());
     }
 }

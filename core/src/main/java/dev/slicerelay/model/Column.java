@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sqlType a built-in PostgreSQL type that holds every value exactly: the base type of a domain, and text for
  *     enums, composites and extension types
  * @param initialValue in PostgreSQL's text form, the value that existing rows get when a relay or an office adds the column
+ * @param caseFolding for a citext column that is referenced or is the office id, how references to it are compared
  */
 public record Column(
         int id,
@@ -19,22 +20,44 @@ public record Column(
         int scale,
         String sqlType,
         boolean notNull,
-        @Nullable String initialValue) {
+        @Nullable String initialValue,
+        @Nullable CaseFolding caseFolding) {
+    /** Creates a column whose comparisons are case-sensitive. */
+    public Column(
+            int id,
+            String name,
+            ValueKind kind,
+            int scale,
+            String sqlType,
+            boolean notNull,
+            @Nullable String initialValue) {
+        this(id, name, kind, scale, sqlType, notNull, initialValue, null);
+    }
+
     /** Creates a column whose initial value is NULL. */
     public Column(int id, String name, ValueKind kind, int scale, String sqlType, boolean notNull) {
         this(id, name, kind, scale, sqlType, notNull, null);
     }
 
+    /** Returns a column that stands for the type of a constant. */
+    public static Column forType(ValueKind kind, String sqlType) {
+        return new Column(0, "", kind, 0, sqlType, false);
+    }
+
+    public Column withCaseFolding(CaseFolding folding) {
+        return new Column(id, name, kind, scale, sqlType, notNull, initialValue, folding);
+    }
+
     public Column withId(int newId) {
-        return new Column(newId, name, kind, scale, sqlType, notNull, initialValue);
+        return new Column(newId, name, kind, scale, sqlType, notNull, initialValue, caseFolding);
     }
 
     public Column withKind(ValueKind newKind, int newScale) {
-        return new Column(id, name, newKind, newScale, sqlType, notNull, initialValue);
+        return new Column(id, name, newKind, newScale, sqlType, notNull, initialValue, caseFolding);
     }
 
     public Column withInitialValue(@Nullable String value) {
-        return new Column(id, name, kind, scale, sqlType, notNull, value);
+        return new Column(id, name, kind, scale, sqlType, notNull, value, caseFolding);
     }
 
     /** Returns {@code columns} with only the properties that affect images: their ids and types. */

@@ -1,8 +1,12 @@
 package dev.slicerelay.model;
 
+import dev.slicerelay.model.condition.BoundCondition;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +24,16 @@ public final class ReferenceKey {
     private final Column[] parentColumns;
     private final boolean isParentKey;
     private final RowWriter writer;
+    private final @Nullable Predicate<Row> childFilter;
+    /** For each referenced column, its case folding. Empty if none has one. */
+    private final List<@Nullable UnaryOperator<String>> foldings = new ArrayList<>();
 
-    private ReferenceKey(Table child, List<Integer> referencing, Table parent, List<Integer> referenced) {
+    private ReferenceKey(
+            Table child,
+            List<Integer> referencing,
+            Table parent,
+            List<Integer> referenced,
+            ForeignKey.@Nullable Where where) {
         boolean referencesKey =
                 referenced.size() == parent.keyColumns().size() && referenced.containsAll(parent.keyColumns());
         List<Integer> parentOrder = referencesKey
@@ -36,6 +48,15 @@ public final class ReferenceKey {
         childColumns = child.getColumns(childOrder).toArray(Column[]::new);
         isParentKey = referencesKey && Arrays.stream(parentColumns).allMatch(ReferenceKey::isCanonical);
         writer = new RowWriter(parentIndexes.length);
+        childFilter = where == null ? null : new BoundCondition(where.condition(), child.columns()).createPredicate(0);
+        if (Arrays.stream(parentColumns).anyMatch(column -> column.caseFolding() != null)) {
+            for (Column column : parentColumns) {
+                foldings.add(
+                        column.caseFolding() == null
+                                ? null
+                                : column.caseFolding().createFunction());
+            }
+        }
     }
 
     public static ReferenceKey forForeignKey(Schema schema, ForeignKey key) {
@@ -43,12 +64,13 @@ public final class ReferenceKey {
                 schema.getTable(key.childTable()),
                 key.childColumns(),
                 schema.getTable(key.parentTable()),
-                key.parentColumns());
+                key.parentColumns(),
+                key.where());
     }
 
     /** Returns the encoder of a reference from {@code column} of {@code table} to the key of {@code officesTable}. */
     public static ReferenceKey forOfficeColumn(Table table, int column, Table officesTable) {
-        return new ReferenceKey(table, List.of(column), officesTable, officesTable.keyColumns());
+        return new ReferenceKey(table, List.of(column), officesTable, officesTable.keyColumns(), null);
     }
 
     /** Returns whether the bytes are the parent's key, as {@link RowWriter#encodeKey} returns it. */
@@ -56,9 +78,14 @@ public final class ReferenceKey {
         return isParentKey;
     }
 
-    /** Returns the reference of a row with all columns of the child table, or null if any referencing column is NULL. */
+    /** Returns whether values that differ in case can be equal. */
+    public boolean foldsCase() {
+        return !foldings.isEmpty();
+    }
+
+    /** Returns the reference of a row with all columns of the child table, or null if it references nothing. */
     public byte @Nullable [] encodeChild(Row row) {
-        return encodeColumns(row, childIndexes, childColumns);
+        return childFilter == null || childFilter.test(row) ? encodeColumns(row, childIndexes, childColumns) : null;
     }
 
     /**
@@ -70,7 +97,8 @@ public final class ReferenceKey {
     }
 
     private static boolean isCanonical(Column column) {
-        return column.kind() != ValueKind.PADDED_TEXT
+        return column.caseFolding() == null
+                && column.kind() != ValueKind.PADDED_TEXT
                 && column.kind() != ValueKind.REAL
                 && column.kind() != ValueKind.DOUBLE;
     }
@@ -82,7 +110,12 @@ public final class ReferenceKey {
             }
         }
         for (int position = 0; position < indexes.length; position++) {
-            addValue(row, indexes[position], columns[position], parentColumns[position]);
+            UnaryOperator<String> folding = foldsCase() ? foldings.get(position) : null;
+            if (folding == null) {
+                addValue(row, indexes[position], columns[position], parentColumns[position]);
+            } else {
+                writer.addString(folding.apply(row.getString(indexes[position])));
+            }
         }
         return writer.finishRow();
     }

@@ -2,6 +2,7 @@ package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
@@ -9,12 +10,14 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.model.condition.ConditionCodec;
 import java.util.List;
 
 /** The binary form of a {@link Schema}, on the wire and in an office database. */
 public final class SchemaCodec {
     private static final int NOT_NULL_FLAG = 1;
     private static final int INITIAL_VALUE_FLAG = 2;
+    private static final int CASE_FOLDING_FLAG = 4;
 
     private SchemaCodec() {}
 
@@ -33,6 +36,10 @@ public final class SchemaCodec {
             writeIndexes(output, key.childColumns());
             writeIndexes(output, key.parentColumns());
         });
+        // The options are an optional suffix, which office state version 1 does not have.
+        if (schema.foreignKeys().stream().anyMatch(key -> !key.enforced() || key.where() != null)) {
+            schema.foreignKeys().forEach(key -> writeKeyOptions(output, key));
+        }
         return output.toByteArray();
     }
 
@@ -51,9 +58,34 @@ public final class SchemaCodec {
                     readIndexes(input, tables.get(parent).columns()));
         });
         if (input.hasRemaining()) {
+            foreignKeys.replaceAll(key -> readKeyOptions(input, key));
+        }
+        if (input.hasRemaining()) {
             throw new MalformedDataException("trailing bytes after a schema of " + tables.size() + " tables");
         }
         return new Schema(catalogId, tables, foreignKeys);
+    }
+
+    private static void writeKeyOptions(ByteWriter output, ForeignKey key) {
+        output.writeBoolean(key.enforced());
+        output.writeBoolean(key.where() != null);
+        if (key.where() != null) {
+            output.writeString(key.where().sql());
+            ConditionCodec.writeCondition(output, key.where().condition());
+        }
+    }
+
+    private static ForeignKey readKeyOptions(ByteReader input, ForeignKey key) {
+        return new ForeignKey(
+                key.name(),
+                key.childTable(),
+                key.childColumns(),
+                key.parentTable(),
+                key.parentColumns(),
+                input.readBoolean(),
+                input.readBoolean()
+                        ? new ForeignKey.Where(input.readString(), ConditionCodec.readCondition(input))
+                        : null);
     }
 
     private static void writeTable(ByteWriter output, Table table) {
@@ -63,10 +95,15 @@ public final class SchemaCodec {
             output.writeVarint(column.kind().ordinal());
             output.writeSigned(column.scale());
             output.writeString(column.sqlType());
-            output.writeVarint(
-                    (column.notNull() ? NOT_NULL_FLAG : 0) | (column.initialValue() == null ? 0 : INITIAL_VALUE_FLAG));
+            output.writeVarint((column.notNull() ? NOT_NULL_FLAG : 0)
+                    | (column.initialValue() == null ? 0 : INITIAL_VALUE_FLAG)
+                    | (column.caseFolding() == null ? 0 : CASE_FOLDING_FLAG));
             if (column.initialValue() != null) {
                 output.writeString(column.initialValue());
+            }
+            if (column.caseFolding() != null) {
+                output.writeString(column.caseFolding().mappings());
+                output.writeBoolean(column.caseFolding().hasFinalSigma());
             }
         });
         output.writeVarint(table.id());
@@ -83,7 +120,7 @@ public final class SchemaCodec {
         ValueKind kind = input.readEnum(ValueKind.values());
         int scale = (int) input.readSigned();
         String sqlType = input.readString();
-        int flags = input.readInt(NOT_NULL_FLAG | INITIAL_VALUE_FLAG);
+        int flags = input.readInt(NOT_NULL_FLAG | INITIAL_VALUE_FLAG | CASE_FOLDING_FLAG);
         return new Column(
                 id,
                 name,
@@ -91,7 +128,8 @@ public final class SchemaCodec {
                 scale,
                 sqlType,
                 (flags & NOT_NULL_FLAG) != 0,
-                (flags & INITIAL_VALUE_FLAG) == 0 ? null : input.readString());
+                (flags & INITIAL_VALUE_FLAG) == 0 ? null : input.readString(),
+                (flags & CASE_FOLDING_FLAG) == 0 ? null : new CaseFolding(input.readString(), input.readBoolean()));
     }
 
     private static Table readTable(ByteReader input) {

@@ -22,7 +22,7 @@ public final class SourceSlice {
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setAutoCommit(false);
             LockWatchdog.runWatched(source, connection, LockWatchdog.DEFAULT_WAIT_LIMIT, _ -> {
-                reader.accept(evaluateSlice(connection, definition, officeId));
+                reader.accept(evaluateSlice(connection, definition, officeId, SliceQuery.readClock(connection)));
                 connection.rollback();
                 return true;
             });
@@ -30,9 +30,9 @@ public final class SourceSlice {
     }
 
     /** Returns the slice in the transaction of {@code connection}, as {@link SliceQuery#evaluate} requires it. */
-    public static RowSource evaluateSlice(Connection connection, Definition definition, String officeId)
+    public static RowSource evaluateSlice(Connection connection, Definition definition, String officeId, long nowMicros)
             throws SQLException {
-        SliceQuery query = SliceQuery.evaluate(connection, definition, officeId);
+        SliceQuery query = SliceQuery.evaluate(connection, definition, officeId, nowMicros);
         return (table, consumer) -> {
             RowReader row = new RowReader(definition.schema().getTable(table).columns());
             try {

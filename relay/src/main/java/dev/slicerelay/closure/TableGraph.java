@@ -151,7 +151,7 @@ final class TableGraph {
     private void linkRow(int row, @Nullable Row columns, boolean isUpdate) {
 
         for (Edge edge : edges) {
-            if (!isUpdate || hasChangedColumn(edge.foreignKey.childColumns())) {
+            if (!isUpdate || edge.foreignKey.where() != null || hasChangedColumn(edge.foreignKey.childColumns())) {
                 edge.updateRow(row, columns);
             }
         }

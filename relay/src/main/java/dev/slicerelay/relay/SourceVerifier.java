@@ -44,7 +44,11 @@ final class SourceVerifier {
                         + " was created or deleted, during the verification; retry");
             }
             ledger.detachView(view);
-            RowSource rows = SourceSlice.evaluateSlice(pinned.getConnection(), pinned.getDefinition(), officeId);
+            RowSource rows = SourceSlice.evaluateSlice(
+                    pinned.getConnection(),
+                    pinned.getDefinition(),
+                    officeId,
+                    pinned.getPosition().createdMicros());
             DifferenceReport report = new DifferenceReport(view);
             ledger.compareRows(view, rows, report);
             return report;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the key columns of each captured table
  * @param references the followed foreign keys
  * @param tables by the table's name in the rules file
- * @param labels the enum labels that each predicate names, by the index of its rule
+ * @param labels the enum labels that each predicate names, by {@link RulesFile.Where#index}
  * @param deliveredTables what offices receive
  * @param maxRemovalPercents by table id
  */
@@ -113,14 +113,16 @@ record Bindings(
      * The bindings under one table name. Map keys are names in the rules file.
      *
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
+     * @param unfollowedKeyNames the constraints that {@code follow: false} has covered since init
      */
     record BoundTable(
             long id,
             Map<String, Integer> columns,
             Map<String, BoundExclusion> exclusions,
-            Map<String, List<Integer>> foreignKeys) {
+            Map<String, List<Integer>> foreignKeys,
+            Set<String> unfollowedKeyNames) {
         static BoundTable createEmpty(long id) {
-            return new BoundTable(id, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+            return new BoundTable(id, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.RowMapper;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ValueKind;
@@ -34,6 +35,9 @@ final class CatalogReader {
     private final Map<Long, Relation> relations = new LinkedHashMap<>();
     private final Map<Long, List<Collation>> collations;
     private final Map<Long, List<SourceColumn>> columns;
+
+    /** The result of {@link #readCaseFolding}, once a column has needed it. */
+    private final List<Optional<CaseFolding>> caseFoldings = new ArrayList<>();
 
     private CatalogReader(Connection connection) throws SQLException {
         this.connection = connection;
@@ -153,7 +157,8 @@ final class CatalogReader {
                 row.getString("type_name"),
                 row.getBoolean("composite"),
                 readStrings(row, "parts").stream().map(SourceType.Part::valueOf).collect(Collectors.toSet()),
-                readStrings(row, "enum_labels"));
+                readStrings(row, "enum_labels"),
+                row.getBoolean("is_citext") ? readCaseFolding().orElse(null) : null);
         // A numeric's modifier is 4 plus the precision in the high 16 bits and a signed scale in the low 11 bits.
         int modifier = row.getInt("modifier") - 4;
         int scale = (modifier << 21) >> 21;
@@ -172,6 +177,17 @@ final class CatalogReader {
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
         return new SourceColumn(column.withInitialValue(InitialValues.readInitialValue(row)), type, collation);
+    }
+
+    private Optional<CaseFolding> readCaseFolding() throws SQLException {
+        if (caseFoldings.isEmpty()) {
+            caseFoldings.addAll(queryResource(
+                    "read-case-folding.sql",
+                    row -> row.getBoolean(3)
+                            ? Optional.of(new CaseFolding(row.getString(1), row.getBoolean(2)))
+                            : Optional.empty()));
+        }
+        return caseFoldings.getFirst();
     }
 
     /** Returns the distinct foreign keys of each table. */
@@ -200,7 +216,8 @@ final class CatalogReader {
                 child.rootId,
                 getColumnIds(child.rootId, childColumns),
                 parent.rootId,
-                getColumnIds(parent.rootId, readStrings(row, "parent_columns"))));
+                getColumnIds(parent.rootId, readStrings(row, "parent_columns")),
+                false));
     }
 
     private List<Integer> getColumnIds(long tableId, List<String> names) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.model.condition.ClockExpression;
 import dev.slicerelay.rules.Expression.Constant;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -51,6 +52,23 @@ final class ConstantEvaluator {
     /** Evaluates an IN list. A VALUES list chooses the same common type as IN does. */
     List<Operand> evaluateList(List<Constant> constants, SourceType operandType) throws SQLException {
         return evaluateValues(constants, "NULL::" + operandType.name(), operandType);
+    }
+
+    /** Evaluates the amount of {@code shift}. A number counts days. */
+    ClockExpression.Step evaluateShift(Expression.Shift shift) throws SQLException {
+        boolean isDayCount = !shift.amount().literal().endsWith("'");
+        String interval =
+                "(" + shift.amount().sql() + ")" + (isDayCount ? "::integer * interval '1 day'" : " + interval '0'");
+        return Sql.queryFirstRow(
+                        connection,
+                        Sql.getResource(ConstantEvaluator.class, "split-interval.sql")
+                                .replace("{interval}", interval),
+                        row -> new ClockExpression.Step(
+                                shift.sign() * row.getLong(1),
+                                shift.sign() * row.getLong(2),
+                                shift.sign() * row.getLong(3),
+                                false))
+                .orElseThrow(() -> new PredicateException(shift.amount().sql() + " exceeds the limit of 1,000 years"));
     }
 
     @Nullable

@@ -58,7 +58,8 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
         for (ForeignKey key : schema.foreignKeys()) {
             parts.add(List.of(
                     describeColumns(key.childTable(), key.childColumns()),
-                    describeColumns(key.parentTable(), key.parentColumns())));
+                    describeColumns(key.parentTable(), key.parentColumns()),
+                    key.computeSignature(schema)));
         }
         for (Rule rule : listCanonicalRules()) {
             parts.add(List.of(rule.table(), describeSelector(rule)));

@@ -45,15 +45,13 @@ final class ExcludedColumns {
         }
     }
 
-    /** Returns the first candidate key with no excluded column, or fails. */
+    /** Returns the first candidate key with no excluded column, or else the first one. It is empty if there is none. */
     List<Integer> chooseKey(SourceTable table) {
         List<List<Integer>> candidates = table.getCandidateKeys();
-        List<Integer> key = candidates.stream()
-                .filter(columnIds -> areIncluded(table, columnIds))
+        return Stream.concat(
+                        candidates.stream().filter(columnIds -> areIncluded(table, columnIds)), candidates.stream())
                 .findFirst()
-                .orElseGet(candidates::getFirst);
-        requireIncluded(table, key, "the table's key");
-        return key;
+                .orElse(List.of());
     }
 
     boolean areIncluded(SourceTable table, List<Integer> columnIds) {

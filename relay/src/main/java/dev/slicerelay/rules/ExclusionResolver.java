@@ -35,23 +35,25 @@ final class ExclusionResolver {
         this.identities = identities;
     }
 
-    ExcludedColumns resolveExclusions(List<Exclusion> exclusions) {
-        for (Exclusion exclusion : exclusions) {
-            Name tableName = exclusion.table();
-            switch (exclusion.kind()) {
-                case EXCLUDE ->
-                    resolver.resolveUnlessDropped(tableName).ifPresent(table -> {
-                        requireBaseTable(exclusion);
-                        excluded.addTable(table, tableName.line());
-                    });
-                case EXCLUDE_COLUMNS -> {
-                    SourceTable table = requireBaseTable(exclusion);
-                    exclusion.columns().forEach(name -> excludeColumn(tableName, table, name));
-                }
-                case INCLUDE_COLUMNS -> excludeOtherColumns(exclusion, requireBaseTable(exclusion));
-            }
-        }
+    ExcludedColumns resolveExclusions(List<Exclusion> exclusions, Refusals refusals) {
+        exclusions.forEach(exclusion -> refusals.runStep(() -> resolveExclusion(exclusion, refusals)));
         return excluded;
+    }
+
+    private void resolveExclusion(Exclusion exclusion, Refusals refusals) {
+        Name tableName = exclusion.table();
+        switch (exclusion.kind()) {
+            case EXCLUDE ->
+                resolver.resolveUnlessDropped(tableName).ifPresent(table -> {
+                    requireBaseTable(exclusion);
+                    excluded.addTable(table, tableName.line());
+                });
+            case EXCLUDE_COLUMNS -> {
+                SourceTable table = requireBaseTable(exclusion);
+                exclusion.columns().forEach(name -> refusals.runStep(() -> excludeColumn(tableName, table, name)));
+            }
+            case INCLUDE_COLUMNS -> excludeOtherColumns(exclusion, requireBaseTable(exclusion), refusals);
+        }
     }
 
     /** Refuses a file under which offices would receive a column that the same entry covered until it was renamed. */
@@ -93,9 +95,12 @@ final class ExclusionResolver {
         return table;
     }
 
-    private void excludeOtherColumns(Exclusion exclusion, SourceTable table) {
+    private void excludeOtherColumns(Exclusion exclusion, SourceTable table, Refusals refusals) {
         Set<SourceColumn> included = exclusion.columns().stream()
-                .flatMap(name -> resolver.resolveUnlessDropped(exclusion.table(), name).stream())
+                .flatMap(name -> refusals
+                        .tryStep(() -> resolver.resolveUnlessDropped(exclusion.table(), name))
+                        .flatMap(column -> column)
+                        .stream())
                 .collect(Collectors.toSet());
         Name tableName = exclusion.table();
         BoundExclusion binding = BoundExclusion.createEmpty();

@@ -5,12 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of a {@code where} predicate. */
 sealed interface Expression {
-    /**
-     * A column of the rule's table.
-     *
-     * @param index the column's index in a row image
-     */
-    record ColumnReference(SourceColumn column, int index) implements Expression {}
+    /** A column of the rule's table. */
+    record ColumnReference(SourceColumn column) implements Expression {}
+
+    /** A value that depends on the current time alone. */
+    sealed interface Clock extends Expression {}
+
+    record CurrentTime() implements Clock {}
+
+    record DateOf(Clock operand) implements Clock {}
+
+    /** Adds or, if {@code sign} is -1, subtracts an interval or a number of days. */
+    record Shift(Clock operand, int sign, Constant amount) implements Clock {}
 
     /**
      * A literal with at most one cast.

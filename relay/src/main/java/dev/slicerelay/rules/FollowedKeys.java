@@ -12,16 +12,24 @@ import java.util.stream.Collectors;
 /** Decides which foreign keys bring their parents to offices. */
 final class FollowedKeys {
     private final Identities identities;
+    private final DeclaredReferences declared;
     private final Catalog catalog;
     private final ExcludedColumns excluded;
     private final LongPredicate isApproved;
 
     /** {@code isApproved} tests whether offices may receive the table with an id. */
-    FollowedKeys(Identities identities, ExcludedColumns excluded, LongPredicate isApproved) {
+    FollowedKeys(
+            Identities identities, DeclaredReferences declared, ExcludedColumns excluded, LongPredicate isApproved) {
         this.identities = identities;
         this.excluded = excluded;
         this.isApproved = isApproved;
-        catalog = identities.getCatalog();
+        this.declared = declared;
+        catalog = declared.extendCatalog(identities.getCatalog());
+    }
+
+    /** Returns the catalog with all foreign keys and declared references. */
+    Catalog getCatalog() {
+        return catalog;
     }
 
     /** Returns the catalog without the foreign keys that are not followed. */
@@ -32,7 +40,8 @@ final class FollowedKeys {
     /** Returns the catalog with {@code keys} as its foreign keys. One that was dropped stays as long as it can be evaluated. */
     Catalog retainKeys(List<Reference> keys) {
         Map<Long, List<Reference>> keysByChild = keys.stream()
-                .filter(key -> hasColumns(key) && isIncluded(key))
+                .filter(key -> (key.declared() ? declared.listDeclaredKeys().contains(key) : hasColumns(key))
+                        && isIncluded(key))
                 .collect(Collectors.groupingBy(Reference::childId));
         Map<Long, SourceTable> tables = new LinkedHashMap<>(catalog.tables());
         tables.replaceAll((id, table) -> table.withReferences(keysByChild.getOrDefault(id, List.of())));
@@ -47,9 +56,7 @@ final class FollowedKeys {
                 && parent != null
                 && key.childColumnIds().stream()
                         .allMatch(id -> child.findColumn(id).isPresent())
-                && parent.indexes().stream()
-                        .anyMatch(
-                                index -> index.unique() && key.parentColumnIds().containsAll(index.columnIds()))
+                && parent.isUnique(key.parentColumnIds())
                 && key.parentColumnIds().stream()
                         .allMatch(id -> parent.findColumn(id).isPresent());
     }
@@ -75,7 +82,7 @@ final class FollowedKeys {
                             .noneMatch(other -> other.parentId() == key.parentId()
                                     && Set.copyOf(other.childColumnIds()).equals(Set.copyOf(key.childColumnIds())))) {
                 throw new ConfigurationException(
-                        "the foreign key " + key.name() + " from table " + child.getDisplayName()
+                        "the " + key.formatDescription() + " from table " + child.getDisplayName()
                                 + " to table "
                                 + identities
                                         .getIdentity(key.parentId())
@@ -88,8 +95,10 @@ final class FollowedKeys {
         }
     }
 
-    private boolean isIncluded(Reference key) {
-        return !excluded.containsTable(key.parentId())
+    /** Returns false if the rules file says that {@code key} brings no parent. */
+    boolean isIncluded(Reference key) {
+        return declared.isFollowed(key)
+                && !excluded.containsTable(key.parentId())
                 && excluded.areIncluded(catalog.getTable(key.childId()), key.childColumnIds());
     }
 }

@@ -19,7 +19,7 @@ final class KeyCompatibility {
                         + column.collation().name()
                         + ", whose equality an office cannot reproduce; give both columns a deterministic collation");
             }
-            if (!column.type().hasImageEquality()) {
+            if (!column.type().hasImageEquality() && !column.type().isComparableText()) {
                 return Optional.of(
                         "column " + column.name() + " has type " + column.type().name()
                                 + ", in which equal values can have different text; change both columns to a type such as text, bigint or uuid");
@@ -43,6 +43,6 @@ final class KeyCompatibility {
         }
         return child.type().equals(parent.type())
                 || (child.type().isExactNumber() && parent.type().isExactNumber())
-                || (child.type().isString() && parent.type().isString());
+                || (child.type().isComparableText() && parent.type().isComparableText());
     }
 }

@@ -95,9 +95,9 @@ final class NameResolver {
     }
 
     /** Returns the foreign key between two tables. A rule without {@code via} keeps its key when a second is added. */
-    Reference resolveForeignKey(Name childName, Name parentName, List<Name> via, int line) {
-        SourceTable child = resolveTable(childName);
-        SourceTable parent = resolveTable(parentName);
+    Reference resolveForeignKey(Name childName, Name parentName, List<Name> via, int line, FollowedKeys keys) {
+        SourceTable child = keys.getCatalog().getTable(resolveTable(childName).id());
+        SourceTable parent = keys.getCatalog().getTable(resolveTable(parentName).id());
         String description = " from table " + child.getDisplayName() + " to table " + parent.getDisplayName();
         List<Reference> candidates = child.references().stream()
                 .filter(key -> key.parentId() == parent.id())
@@ -109,7 +109,7 @@ final class NameResolver {
                     "there is no foreign key" + description
                             + (isReversed
                                     ? "; one exists in the opposite direction, so exchange child_of and parent_of"
-                                    : "; add one (NOT VALID is sufficient), or " + RERUN_INIT));
+                                    : formatDeclarationHint(child, parent)));
         }
         List<Integer> columnIds = via.isEmpty()
                 ? findBinding(childName, child)
@@ -118,6 +118,9 @@ final class NameResolver {
                         .orElse(List.of())
                 : via.stream().map(name -> resolveColumn(childName, name).id()).toList();
         List<Reference> matches = columnIds.isEmpty() ? candidates : filterByColumns(candidates, columnIds);
+        if (matches.stream().anyMatch(keys::isIncluded)) {
+            matches = matches.stream().filter(keys::isIncluded).toList();
+        }
         if (matches.size() != 1) {
             String choices = candidates.stream()
                     .map(key -> "via: " + child.getColumnNames(key.childColumnIds()))
@@ -133,6 +136,13 @@ final class NameResolver {
                     .put(parentName.text(), matches.getFirst().childColumnIds());
         }
         return matches.getFirst();
+    }
+
+    private String formatDeclarationHint(SourceTable child, SourceTable parent) {
+        return followsBindings
+                ? "; add one, or " + RERUN_INIT
+                : "; declare one under \"references\", such as:\n  "
+                        + new ReferenceSuggester(catalog).suggestEntry(child, parent);
     }
 
     /** Matches the columns in order, or else in any order. */

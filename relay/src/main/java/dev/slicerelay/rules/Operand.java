@@ -1,40 +1,38 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.PostgresText;
-import dev.slicerelay.model.Row;
-import dev.slicerelay.model.RowReader;
-import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.condition.Condition;
 import dev.slicerelay.rules.SourceColumn.Collation;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One typed side of a comparison: the value at {@code index} of the tested row, or of {@code constant} if there is one.
+ * One typed side of a comparison.
+ *
+ * @param name the column's name, or the constant's SQL
+ * @param value null for the constant NULL
  */
-record Operand(
-        Column column,
-        SourceType type,
-        Collation collation,
-        int index,
-        @Nullable Row constant) {
+record Operand(String name, Column column, SourceType type, Collation collation, Condition.@Nullable Operand value) {
+    static Operand forColumn(SourceColumn column) {
+        return new Operand(
+                column.name(),
+                column.replicated(),
+                column.type(),
+                column.collation(),
+                new Condition.ColumnValue(column.id()));
+    }
+
     /** Returns the constant with the canonical text {@code text}, which is null for NULL. */
     static Operand forConstant(String sql, SourceType type, @Nullable String text) {
-        Column column = new Column(0, sql, type.getKind(), 0, type.name(), false);
-        RowWriter writer = new RowWriter(1);
-        if (text == null) {
-            writer.addNull();
-        } else {
-            PostgresText.parseValue(column, text, writer);
-        }
-        return new Operand(column, type, Collation.NONE, 0, new RowReader(List.of(column)).wrap(writer.finishRow()));
+        Column column = Column.forType(type.getKind(), type.name());
+        return new Operand(
+                sql, column, type, Collation.NONE, text == null ? null : new Condition.Literal(column, text));
+    }
+
+    boolean isColumn() {
+        return value instanceof Condition.ColumnValue;
     }
 
     String getDescription() {
-        return column.name() + " of type " + type.name();
-    }
-
-    String formatValue(Row row) {
-        return PostgresText.formatValue(column, row, index);
+        return name + " of type " + type.name();
     }
 }

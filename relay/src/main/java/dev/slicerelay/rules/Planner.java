@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
@@ -47,18 +48,19 @@ public final class Planner {
                 .toList();
     }
 
-    /** Plans the change from {@code installed} to {@code proposed} for {@code officeIds} or, if empty, for a sample. */
+    /** Plans the change from {@code installed} to {@code proposed}, which {@code file} gives, for {@code officeIds} or, if empty, for a sample. */
     public static RulesPlan createPlan(
-            Source source, Definition proposed, @Nullable Definition installed, List<String> officeIds)
+            Source source, RulesFile file, Definition proposed, @Nullable Definition installed, List<String> officeIds)
             throws SQLException {
         try (Connection connection = source.openConnection()) {
-            return new Planner(source, proposed, installed).planOffices(connection, officeIds);
+            return new Planner(source, proposed, installed).planOffices(connection, file, officeIds);
         } catch (CompletionException e) {
             throw (SQLException) requireNonNull(e.getCause());
         }
     }
 
-    private RulesPlan planOffices(Connection connection, List<String> requestedIds) throws SQLException {
+    private RulesPlan planOffices(Connection connection, RulesFile file, List<String> requestedIds)
+            throws SQLException {
         Table offices = proposed.getOfficesTable();
         String idColumn = "office."
                 + Statements.quoteIdentifier(
@@ -86,7 +88,21 @@ public final class Planner {
                         .toList(),
                 removedTables.stream().map(Table::getDisplayName).toList(),
                 LongAmounts.findColumns(source, proposedTables),
-                officePlans);
+                officePlans,
+                ReferenceReach.listCosts(proposed),
+                new ReferenceSuggester(catalog)
+                        .suggestReferences(
+                                file.getReferences(), (table, column) -> sampleValues(connection, table, column)));
+    }
+
+    private static List<String> sampleValues(Connection connection, SourceTable table, SourceColumn column)
+            throws SQLException {
+        String query = String.format(
+                Locale.ROOT,
+                Sql.getResource(Planner.class, "sample-values.sql"),
+                Statements.quoteIdentifier(column.name()),
+                table.getSqlName());
+        return Sql.queryRows(connection, query, row -> row.getString(1), table.getSqlName());
     }
 
     /** Returns evenly spaced ids, the first and the last included. */
@@ -114,8 +130,10 @@ public final class Planner {
     }
 
     private List<RowCounts> countRows(Connection connection, String officeId) throws SQLException {
-        try (SliceQuery after = SliceQuery.evaluate(connection, proposed, officeId);
-                SliceQuery before = installed == null ? null : SliceQuery.evaluate(connection, installed, officeId)) {
+        long nowMicros = SliceQuery.readClock(connection);
+        try (SliceQuery after = SliceQuery.evaluate(connection, proposed, officeId, nowMicros);
+                SliceQuery before =
+                        installed == null ? null : SliceQuery.evaluate(connection, installed, officeId, nowMicros)) {
             List<RowCounts> counts = new ArrayList<>();
             for (Table table : Stream.concat(proposedTables.stream(), removedTables.stream())
                     .toList()) {
@@ -171,7 +189,8 @@ public final class Planner {
         return proposedTables.get(otherTable).getDisplayName() + " via "
                 + proposedTables.get(key.childTable()).getColumns(key.childColumns()).stream()
                         .map(Column::name)
-                        .toList();
+                        .toList()
+                + (key.where() == null ? "" : " when " + key.where().sql());
     }
 
     private static OptionalInt findTableIndex(List<Table> tables, Table table) {

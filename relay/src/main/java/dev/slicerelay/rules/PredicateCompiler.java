@@ -3,8 +3,13 @@ package dev.slicerelay.rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.PostgresText;
-import dev.slicerelay.model.Row;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.model.condition.ClockExpression;
+import dev.slicerelay.model.condition.Condition;
+import dev.slicerelay.model.condition.Condition.Truth;
+import dev.slicerelay.model.condition.ValueOrder;
 import dev.slicerelay.rules.Expression.ByteOrdered;
+import dev.slicerelay.rules.Expression.Clock;
 import dev.slicerelay.rules.Expression.ColumnReference;
 import dev.slicerelay.rules.Expression.Comparison;
 import dev.slicerelay.rules.Expression.Constant;
@@ -12,34 +17,24 @@ import dev.slicerelay.rules.SourceColumn.Collation;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Compiles an {@link Expression} to a thread-safe test of row images, in SQL's three-valued logic. */
+/** Resolves the types and constants of an {@link Expression}, which gives a {@link Condition}. */
 final class PredicateCompiler {
     private static final SourceType TEXT = SourceType.forName("text");
+    private static final Condition UNKNOWN = new Condition.Constant(Truth.UNKNOWN);
+    private static final Set<ValueKind> TIME_KINDS =
+            EnumSet.of(ValueKind.DATE, ValueKind.TIMESTAMP, ValueKind.TIMESTAMPTZ);
+    private static final Map<String, String> COMMUTATORS = Map.of("<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
     private final ConstantEvaluator constants;
-    private final List<List<String>> enumOrders = new ArrayList<>();
 
     PredicateCompiler(Connection connection) {
         constants = new ConstantEvaluator(connection);
-    }
-
-    Predicate<Row> compilePredicate(Expression expression) throws SQLException {
-        Condition condition = compileCondition(expression);
-        return row -> condition.evaluateRow(row) == Truth.TRUE;
-    }
-
-    /** Returns the label lists that the compiled predicates have built in, and that a new label makes stale. */
-    List<List<String>> getEnumOrders() {
-        return enumOrders;
     }
 
     /** Returns the enum labels that the compiled predicates name. */
@@ -47,57 +42,52 @@ final class PredicateCompiler {
         return constants.getLabels();
     }
 
-    private Condition compileCondition(Expression expression) throws SQLException {
+    Condition compileCondition(Expression expression) throws SQLException {
         return switch (expression) {
-            case Expression.And(List<Expression> operands) -> compileJunction(operands, Truth.FALSE);
-            case Expression.Or(List<Expression> operands) -> compileJunction(operands, Truth.TRUE);
-            case Expression.Not(Expression operand) -> compileCondition(operand).mapResult(Truth::negate);
+            case Expression.And(List<Expression> operands) -> new Condition.And(compileConditions(operands));
+            case Expression.Or(List<Expression> operands) -> new Condition.Or(compileConditions(operands));
+            case Expression.Not(Expression operand) -> new Condition.Not(compileCondition(operand));
             case Expression.IsTrue(Expression operand) ->
-                compileCondition(operand).mapResult(truth -> Truth.of(truth == Truth.TRUE));
+                new Condition.HasResult(compileCondition(operand), Truth.TRUE);
             case Expression.IsNull(Expression operand) -> compileNullTest(removeCollation(operand));
             case Comparison comparison -> compileComparison(comparison);
             case Expression.InList list -> compileInList(list);
             case Expression.Like like -> compileLike(like);
-            case ColumnReference _, Constant _, ByteOrdered _ ->
+            case ColumnReference _, Constant _, ByteOrdered _, Clock _ ->
                 compileComparison(new Comparison("=", expression, new Constant("TRUE", "TRUE", -1)));
         };
     }
 
-    /** Compiles AND or OR, whose result is {@code dominant} as soon as one operand is. */
-    private Condition compileJunction(List<Expression> operands, Truth dominant) throws SQLException {
-        Condition[] conditions = new Condition[operands.size()];
-        for (int index = 0; index < conditions.length; index++) {
-            conditions[index] = compileCondition(operands.get(index));
+    private List<Condition> compileConditions(List<Expression> expressions) throws SQLException {
+        List<Condition> conditions = new ArrayList<>();
+        for (Expression expression : expressions) {
+            conditions.add(compileCondition(expression));
         }
-        return row -> {
-            Truth result = dominant.negate();
-            for (Condition condition : conditions) {
-                Truth truth = condition.evaluateRow(row);
-                if (truth == dominant) {
-                    return truth;
-                }
-                result = truth == Truth.UNKNOWN ? truth : result;
-            }
-            return result;
-        };
+        return conditions;
     }
 
     private Condition compileNullTest(Expression expression) throws SQLException {
         if (expression instanceof Constant constant) {
-            Truth result = Truth.of(constant.literal().equalsIgnoreCase("null"));
-            return _ -> result;
+            return new Condition.Constant(Truth.of(constant.literal().equalsIgnoreCase("null")));
         }
-        if (!(expression instanceof ColumnReference(SourceColumn column, int index))) {
-            return compileCondition(expression).mapResult(truth -> Truth.of(truth == Truth.UNKNOWN));
+        if (!(expression instanceof ColumnReference(SourceColumn column))) {
+            return new Condition.HasResult(compileCondition(expression), Truth.UNKNOWN);
         }
         if (column.type().composite()) {
             throw new PredicateException("IS NULL tests each field of the composite column " + column.name()
                     + "; store its result in a generated column and test that column");
         }
-        return row -> Truth.of(row.isNull(index));
+        return new Condition.IsNull(column.id());
     }
 
     private Condition compileComparison(Comparison comparison) throws SQLException {
+        String operator = comparison.operator().replace("!=", "<>");
+        if (comparison.right() instanceof Clock clock) {
+            return compileTimeComparison(comparison.left(), operator, clock);
+        }
+        if (comparison.left() instanceof Clock clock) {
+            return compileTimeComparison(comparison.right(), COMMUTATORS.getOrDefault(operator, operator), clock);
+        }
         Operand left;
         Operand right;
         if (removeCollation(comparison.left()) instanceof Constant constant
@@ -108,70 +98,77 @@ final class PredicateCompiler {
             left = resolveOperand(comparison.left(), TEXT);
             right = resolveOperand(comparison.right(), left.type());
         }
-        String operator = comparison.operator().replace("!=", "<>");
         boolean equalityOnly = operator.equals("=") || operator.equals("<>");
-        ValueOrder<?> order = ValueOrder.forOperands(left, right, equalityOnly);
-        if (!equalityOnly) {
-            enumOrders.add(left.type().enumLabels());
-            if (left.type().isString()) {
-                requireByteOrder(comparison, left, right);
-            }
+        ValueOrder order = OperandOrders.chooseOrder(left, right, equalityOnly);
+        if (!equalityOnly && left.type().isString()) {
+            requireByteOrder(comparison, left, right);
         }
-        return compareOperands(order, left, right, operator);
+        return left.value() == null || right.value() == null
+                ? UNKNOWN
+                : new Condition.Comparison(order, left.value(), operator, right.value());
     }
 
-    private static <K> Condition compareOperands(ValueOrder<K> order, Operand left, Operand right, String operator) {
-        Function<Row, @Nullable K> getLeft = order.bindOperand(left);
-        Function<Row, @Nullable K> getRight = order.bindOperand(right);
-        List<Truth> resultsBySign = Stream.of("<", "=", ">")
-                .map(symbol -> Truth.of(operator.contains(symbol)))
-                .toList();
-        return row -> {
-            K leftKey = getLeft.apply(row);
-            K rightKey = getRight.apply(row);
-            return leftKey == null || rightKey == null
-                    ? Truth.UNKNOWN
-                    : resultsBySign.get(Integer.signum(order.comparator().compare(leftKey, rightKey)) + 1);
-        };
+    private Condition compileTimeComparison(Expression left, String operator, Clock right) throws SQLException {
+        Operand operand = resolveOperand(left, TEXT);
+        if (!TIME_KINDS.contains(operand.column().kind())) {
+            throw new PredicateException("cannot compare " + operand.getDescription()
+                    + " with the current time; use a date, timestamp or timestamptz");
+        }
+        return operand.value() == null
+                ? UNKNOWN
+                : new Condition.TimeComparison(operand.value(), operator, compileClock(right));
+    }
+
+    private ClockExpression compileClock(Clock clock) throws SQLException {
+        List<ClockExpression.Step> steps = new ArrayList<>();
+        for (Clock remaining = clock; ; ) {
+            switch (remaining) {
+                case Expression.CurrentTime() -> {
+                    return new ClockExpression(steps);
+                }
+                case Expression.DateOf(Clock operand) -> {
+                    steps.addFirst(ClockExpression.Step.TO_DATE);
+                    remaining = operand;
+                }
+                case Expression.Shift shift -> {
+                    steps.addFirst(constants.evaluateShift(shift));
+                    remaining = shift.operand();
+                }
+            }
+            if (steps.size() > ClockExpression.MAX_STEP_COUNT) {
+                throw new PredicateException("an expression on the current time has more than "
+                        + ClockExpression.MAX_STEP_COUNT + " operations; combine its intervals");
+            }
+        }
     }
 
     private Condition compileInList(Expression.InList list) throws SQLException {
         Operand operand = resolveOperand(list.operand(), TEXT);
         List<Operand> elements = constants.evaluateList(list.constants(), operand.type());
-        return searchElements(ValueOrder.forOperands(operand, elements.getFirst(), true), operand, elements);
-    }
-
-    private static <K> Condition searchElements(ValueOrder<K> order, Operand operand, List<Operand> elements) {
-        Set<K> keys = new TreeSet<>(order.comparator());
-        boolean hasNull = false;
+        ValueOrder order = OperandOrders.chooseOrder(operand, elements.getFirst(), true);
+        if (operand.value() == null) {
+            return UNKNOWN;
+        }
+        List<String> texts = new ArrayList<>();
         for (Operand element : elements) {
-            K key = order.bindOperand(element).apply(element.constant());
-            if (key == null) {
-                hasNull = true;
-            } else {
-                keys.add(key);
+            if (element.value() instanceof Condition.Literal literal) {
+                texts.add(literal.text());
             }
         }
-        Truth resultIfAbsent = hasNull ? Truth.UNKNOWN : Truth.FALSE;
-        Function<Row, @Nullable K> getKey = order.bindOperand(operand);
-        return row -> {
-            K key = getKey.apply(row);
-            if (key == null) {
-                return Truth.UNKNOWN;
-            }
-            return keys.contains(key) ? Truth.TRUE : resultIfAbsent;
-        };
+        Condition search =
+                new Condition.InList(order, operand.value(), elements.getFirst().column(), texts);
+        return texts.size() == elements.size() ? search : new Condition.Or(List.of(search, UNKNOWN));
     }
 
     private Condition compileLike(Expression.Like like) throws SQLException {
         Operand operand = resolveOperand(like.operand(), TEXT);
-        if (operand.constant() != null || !operand.type().isString()) {
+        if (!operand.isColumn() || !operand.type().isString()) {
             throw new PredicateException(
                     "LIKE needs a text, varchar or char column on its left, found " + operand.getDescription());
         }
         if (operand.column().sqlType().equals(PostgresText.UNPADDED_TYPE)) {
-            throw new PredicateException("LIKE depends on the trailing spaces of column "
-                    + operand.column().name() + ", which are not replicated; change its type to varchar");
+            throw new PredicateException("LIKE depends on the trailing spaces of column " + operand.name()
+                    + ", which are not replicated; change its type to varchar");
         }
         String patternSql = requireConstant(like.pattern());
         String text = constants.evaluateText(
@@ -179,16 +176,16 @@ final class PredicateCompiler {
                         ? patternSql
                         : "like_escape(" + patternSql + ", " + requireConstant(like.escape()) + ")");
         if (text == null) {
-            return _ -> Truth.UNKNOWN;
+            return UNKNOWN;
         }
         if (text.contains("_") && readEncoding().equals("SQL_ASCII")) {
             throw new PredicateException(
                     "in a SQL_ASCII database, _ in a LIKE pattern matches a byte and not a character; test a generated column instead");
         }
-        LikePattern pattern = new LikePattern(text);
-        return row -> row.isNull(operand.index())
-                ? Truth.UNKNOWN
-                : Truth.of(pattern.matchesText(row.getBytes(operand.index())));
+        if (text.replace("\\\\", "").endsWith("\\")) {
+            throw new PredicateException("a LIKE pattern must not end with its escape character");
+        }
+        return new Condition.Like(operand.column().id(), text);
     }
 
     private static String requireConstant(Expression expression) {
@@ -203,7 +200,7 @@ final class PredicateCompiler {
         if (value instanceof Constant constant) {
             return constants.evaluateConstant(constant, otherType);
         }
-        if (!(value instanceof ColumnReference(SourceColumn column, int index))) {
+        if (!(value instanceof ColumnReference(SourceColumn column))) {
             throw new PredicateException("an operand of a comparison must be a column or a constant");
         }
         if (!column.collation().deterministic()) {
@@ -211,19 +208,18 @@ final class PredicateCompiler {
                     + column.collation().name()
                     + "; store the comparison's result in a generated column and test that column");
         }
-        return new Operand(column.replicated(), column.type(), column.collation(), index, null);
+        return Operand.forColumn(column);
     }
 
     private void requireByteOrder(Comparison comparison, Operand left, Operand right) throws SQLException {
         List<Collation> collations = Stream.of(left, right)
-                .filter(operand -> operand.constant() == null)
+                .filter(Operand::isColumn)
                 .map(Operand::collation)
                 .toList();
         boolean explicit = comparison.left() instanceof ByteOrdered || comparison.right() instanceof ByteOrdered;
         if (!explicit && (collations.isEmpty() || !collations.stream().allMatch(Collation::byteOrdered))) {
             throw new PredicateException(
-                    "the order of " + left.column().name() + " and "
-                            + right.column().name()
+                    "the order of " + left.name() + " and " + right.name()
                             + " depends on the source's collation library; append COLLATE \"C\" to one of them to compare code points");
         }
         String encoding = readEncoding();
@@ -239,28 +235,5 @@ final class PredicateCompiler {
 
     private static Expression removeCollation(Expression expression) {
         return expression instanceof ByteOrdered(Expression operand) ? operand : expression;
-    }
-
-    private enum Truth {
-        FALSE,
-        TRUE,
-        UNKNOWN;
-
-        static Truth of(boolean value) {
-            return value ? TRUE : FALSE;
-        }
-
-        Truth negate() {
-            return this == UNKNOWN ? UNKNOWN : of(this == FALSE);
-        }
-    }
-
-    @FunctionalInterface
-    private interface Condition {
-        Truth evaluateRow(Row row);
-
-        default Condition mapResult(UnaryOperator<Truth> mapper) {
-            return row -> mapper.apply(evaluateRow(row));
-        }
     }
 }

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /**
  * Parses a predicate with PostgreSQL's operator precedence, from lowest to highest: OR, AND, NOT, IS, comparisons, then
- * BETWEEN, IN and LIKE. BETWEEN and IN are rewritten in the way that PostgreSQL rewrites them.
+ * BETWEEN, IN and LIKE, then + and -. BETWEEN and IN are rewritten in the way that PostgreSQL rewrites them.
  */
 final class PredicateParser {
     private static final int MAX_DEPTH = 100;
@@ -26,16 +26,9 @@ final class PredicateParser {
     private static final Set<String> TYPE_NAME_CONTINUATIONS =
             Set.of("precision", "varying", "with", "without", "time", "zone");
     private static final Set<String> UNSUPPORTED_KEYWORDS = Set.of(
-            "select",
-            "case",
-            "array",
-            "current_date",
-            "current_time",
-            "current_timestamp",
-            "localtime",
-            "localtimestamp",
-            "current_user",
-            "session_user");
+            "select", "case", "array", "current_time", "localtime", "localtimestamp", "current_user", "session_user");
+
+    private static final Set<String> INTERVAL_FIELDS = Set.of("year", "month", "day", "hour", "minute", "second", "to");
 
     private final PredicateTokens tokens;
     private final Function<String, ColumnReference> resolveColumn;
@@ -157,7 +150,7 @@ final class PredicateParser {
 
     private Expression parseIn(Expression operand) {
         tokens.expectText("(");
-        List<Expression> elements = parseList(",", this::parsePrimary);
+        List<Expression> elements = parseList(",", this::parseSum);
         tokens.expectText(")");
         List<Constant> constants = elements.stream()
                 .filter(Constant.class::isInstance)
@@ -173,7 +166,7 @@ final class PredicateParser {
     }
 
     private Expression parseOperand() {
-        Expression operand = parsePrimary();
+        Expression operand = parseSum();
         if (!tokens.acceptText("collate")) {
             return operand;
         }
@@ -183,8 +176,42 @@ final class PredicateParser {
         return new Expression.ByteOrdered(operand);
     }
 
+    private Expression parseSum() {
+        Expression sum = parseDateCast();
+        while (tokens.peekText().equals("+") || tokens.peekText().equals("-")) {
+            int sign = tokens.readText().equals("+") ? 1 : -1;
+            Expression term = parseDateCast();
+            if (sum instanceof Expression.Clock clock && term instanceof Constant amount) {
+                sum = new Expression.Shift(clock, sign, amount);
+            } else if (sign > 0 && sum instanceof Constant amount && term instanceof Expression.Clock clock) {
+                sum = new Expression.Shift(clock, sign, amount);
+            } else {
+                throw new PredicateException(
+                        "the only supported arithmetic is now(), current_timestamp or current_date plus or minus"
+                                + " a constant interval; store any other result in a column and test that column");
+            }
+        }
+        return sum;
+    }
+
+    private Expression parseDateCast() {
+        Expression operand = parsePrimary();
+        if (operand instanceof Expression.Clock clock && tokens.acceptText("::")) {
+            tokens.expectText("date");
+            return new Expression.DateOf(clock);
+        }
+        return operand;
+    }
+
     private Expression parsePrimary() {
         int start = tokens.getIndex();
+        if (tokens.isAtCurrentTime()) {
+            tokens.readText();
+            return new Expression.CurrentTime();
+        }
+        if (tokens.acceptText("current_date")) {
+            return new Expression.DateOf(new Expression.CurrentTime());
+        }
         if (tokens.acceptText("(")) {
             Expression inner = parseOr();
             tokens.expectText(")");
@@ -208,7 +235,11 @@ final class PredicateParser {
                 return parseColumn(word);
             }
             skipTypeNameContinuation();
-            return new Constant(readLiteral(), tokens.formatSql(start), start);
+            String literal = readLiteral();
+            while (word.equalsIgnoreCase("interval") && INTERVAL_FIELDS.contains(tokens.peekText())) {
+                tokens.readText();
+            }
+            return new Constant(literal, tokens.formatSql(start), start);
         }
         String literal = readLiteral();
         if (tokens.acceptText("::")) {

@@ -13,7 +13,7 @@ final class PredicateTokens {
             (?<SKIPPED> \\s+ | --[^\\r\\n]* | /\\* (?: [^*/] | \\*(?!/) | /(?!\\*) )*+ \\*/ )
             | (?<STRING> [eE]' (?: [^'\\\\] | \\\\. | '' )*+ ' | ' (?: [^'] | '' )*+ ' )
             | (?<NUMBER> (?: \\d++ \\.?+ \\d*+ | \\.\\d++ ) (?: [eE][+-]?\\d++ )?+ (?! \\w ) )
-            | (?<WORD> [a-zA-Z_[^\\p{ASCII}]] [\\w$[^\\p{ASCII}]]* )
+            | (?<WORD> (?i: now \\s*+ \\( \\s*+ \\) ) | [a-zA-Z_[^\\p{ASCII}]] [\\w$[^\\p{ASCII}]]* )
             | (?<QUOTED> " (?: [^"] | "" )++ " )
             | (?<SYMBOL> <> | != | <= | >= | :: | . )
             """, Pattern.COMMENTS | Pattern.DOTALL);
@@ -71,6 +71,27 @@ final class PredicateTokens {
     /** Replaces the first string literal at or after the index {@code start}. */
     void replaceNextString(int start, String literal) {
         texts.set(start + kinds.subList(start, kinds.size()).indexOf(Kind.STRING), literal);
+    }
+
+    /** Returns whether the current token is now() or current_timestamp. */
+    boolean isAtCurrentTime() {
+        return isAt(Kind.WORD)
+                && (peekText().equals("current_timestamp") || peekText().endsWith(")"));
+    }
+
+    /** Returns {@code sql} with the timestamptz expression {@code now} in place of the clock. The session's zone must be UTC. */
+    static String replaceClock(String sql, String now) {
+        PredicateTokens tokens = new PredicateTokens(sql);
+        for (; tokens.index < tokens.texts.size(); tokens.index++) {
+            if (tokens.isAtCurrentTime() || tokens.peekText().equals("current_date")) {
+                tokens.texts.set(tokens.index, "(" + now + ")" + (tokens.isAtCurrentTime() ? "" : "::date"));
+            }
+        }
+        return tokens.formatAll();
+    }
+
+    static boolean readsClock(String sql) {
+        return !replaceClock(sql, "").equals(new PredicateTokens(sql).formatAll());
     }
 
     String formatAll() {

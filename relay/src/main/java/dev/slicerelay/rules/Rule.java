@@ -1,6 +1,9 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Row;
+import dev.slicerelay.model.condition.TimeBound;
+import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +32,22 @@ public record Rule(int table, Selector selector, @Nullable Filter filter, int li
      * A {@code where} predicate.
      *
      * @param sql the predicate with the current, quoted and unqualified column names
-     * @param signature equal only for two predicates of a table that select the same rows
-     * @param predicate thread-safe; true exactly when PostgreSQL evaluates {@code sql} to true
+     * @param signature equal only for two predicates of a table that select the same rows. It does not depend on names.
+     * @param predicates gives, for the clock in microseconds since 1970, a thread-safe test that is true exactly when
+     *     PostgreSQL evaluates {@code sql} to true
+     * @param timeBounds its comparisons with the clock
      */
-    public record Filter(String sql, String signature, Predicate<Row> predicate) {}
+    public record Filter(
+            String sql, String signature, LongFunction<Predicate<Row>> predicates, List<TimeBound> timeBounds) {
+        /** Creates a filter that does not read the clock. */
+        public Filter(String sql, String signature, Predicate<Row> predicate) {
+            this(sql, signature, _ -> predicate, List.of());
+        }
+
+        public Predicate<Row> predicate() {
+            return predicates.apply(0);
+        }
+    }
 
     /** Returns the filter's signature, which is empty without a filter. */
     public String getFilterSignature() {

@@ -1,42 +1,36 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.io.Statements;
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
-import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.SchemaCodec;
+import dev.slicerelay.rules.Identities.TableColumn;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
 import dev.slicerelay.rules.SourceTable.Reference;
-import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.PSQLException;
-import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Compiles a rules file against the catalog in the snapshot of a connection with the session settings of {@link
  * dev.slicerelay.source.Source}. Rules that do not fit the catalog fail with a {@link
- * dev.slicerelay.model.ConfigurationException}, after which the caller must roll back its transaction.
+ * dev.slicerelay.model.ConfigurationException} that lists every refusal, after which the caller must roll back its transaction.
  */
 public final class RulesCompiler {
-    /** The SQLSTATE classes of invalid data, violated domain constraints, unknown schemas and syntax errors. */
-    private static final String INVALID_PREDICATE_STATES = "(22|23|3F|42)...";
 
-    private static final String UNDEFINED_OBJECT_STATE = "42704";
-
-    private final Connection connection;
     private final RulesFile file;
     private final Bindings previous;
     private final Bindings current;
@@ -46,8 +40,13 @@ public final class RulesCompiler {
     private final ExcludedColumns excluded;
     private final Map<Long, Integer> ruleLines = new HashMap<>();
     private final SchemaBuilder builder;
-    private final SourceTable offices;
-    private final SourceColumn officeId;
+    private final DeclaredReferences declared;
+    private final WhereCompiler whereCompiler;
+    private final Refusals refusals = new Refusals();
+    /** The rules whose tables exist. */
+    private final List<RuleEntry> entries = new ArrayList<>();
+    /** Null after a refusal. */
+    private final @Nullable TableColumn officeId;
     /** What determines the slices besides the schema. Sorted, so that the order of the rules does not matter. */
     private final Set<String> signatures = new TreeSet<>();
 
@@ -58,7 +57,7 @@ public final class RulesCompiler {
             boolean followsBindings,
             boolean retainsKeys)
             throws SQLException {
-        this.connection = connection;
+
         this.file = file;
         previous = Bindings.parseJson(bindings);
         if (followsBindings && previous.approvedTableIds().isEmpty()) {
@@ -70,28 +69,53 @@ public final class RulesCompiler {
                 identities.getCatalog().id(),
                 followsBindings ? previous.moneyFractionDigits() : SourceCurrency.readFractionDigits(connection));
         resolver = new NameResolver(identities.getCatalog(), previous, current, followsBindings);
-        offices = resolver.resolveTable(file.getOfficesTable());
+        whereCompiler = new WhereCompiler(connection, resolver, previous, current);
+        Optional<SourceTable> offices = refusals.tryStep(() -> resolver.resolveTable(file.getOfficesTable()));
         for (RuleEntry entry : file.getEntries()) {
-            ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
+            refusals.runStep(() -> {
+                ruleLines.putIfAbsent(resolver.resolveTable(entry.table()).id(), entry.line());
+                entries.add(entry);
+            });
         }
         ExclusionResolver exclusions = new ExclusionResolver(resolver, identities);
-        excluded = exclusions.resolveExclusions(file.getExclusions());
-        ruleLines.forEach((id, line) ->
-                excluded.requireTableIncluded(identities.getCatalog().getTable(id), line));
-        followedKeys = new FollowedKeys(
-                identities,
-                excluded,
-                id -> !followsBindings
-                        || ruleLines.containsKey(id)
-                        || previous.approvedTableIds().contains(id));
+        excluded = exclusions.resolveExclusions(file.getExclusions(), refusals);
+        ruleLines.forEach((id, line) -> refusals.runStep(
+                () -> excluded.requireTableIncluded(identities.getCatalog().getTable(id), line)));
+        declared = new DeclaredReferences(resolver);
+        declared.resolveEntries(file.getReferences(), this::isApproved, refusals);
+        followedKeys = new FollowedKeys(identities, declared, excluded, this::isApproved);
         if (followsBindings) {
+            refusals.requireNone();
             followedKeys.requireCounterparts(previous.references());
         }
         Catalog catalog = retainsKeys ? followedKeys.retainKeys(previous.references()) : followedKeys.filterCatalog();
-        TableValidator validator = new TableValidator(catalog, excluded, ruleLines, current.moneyFractionDigits());
-        builder = new SchemaBuilder(catalog, excluded, ruleLines.keySet(), validator, current.moneyFractionDigits());
-        exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0);
-        officeId = validator.getOfficeIdColumn(offices, file.getOfficesTable().line());
+        TableValidator validator = new TableValidator(
+                catalog,
+                excluded,
+                ruleLines,
+                current.moneyFractionDigits(),
+                key -> declared.getEntries(key).getFirst().line(),
+                refusals);
+        builder = new SchemaBuilder(
+                catalog,
+                excluded,
+                ruleLines.keySet(),
+                offices.map(SourceTable::id).orElse(0L),
+                validator,
+                current.moneyFractionDigits());
+        refusals.runStep(() -> exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0));
+        officeId = offices.flatMap(table -> refusals.tryStep(() -> new TableColumn(
+                        table,
+                        validator.getOfficeIdColumn(
+                                table, file.getOfficesTable().line()))))
+                .orElse(null);
+    }
+
+    /** Returns whether offices may receive the table with {@code tableId}. */
+    private boolean isApproved(long tableId) {
+        return !resolver.followsBindings()
+                || ruleLines.containsKey(tableId)
+                || previous.approvedTableIds().contains(tableId);
     }
 
     /** Compiles installed rules. Names follow the {@link Identities} in {@code bindings}. */
@@ -115,11 +139,23 @@ public final class RulesCompiler {
     }
 
     private Compilation compileFile() throws SQLException {
-        Schema schema = builder.buildSchema(offices, officeId);
         List<Rule> rules = new ArrayList<>();
-        for (RuleEntry entry : file.getEntries()) {
-            rules.add(compileRule(entry));
+        for (RuleEntry entry : entries) {
+            if (resolver.resolveTable(entry.table()).refusal() == null) {
+                compileRule(entry).ifPresent(rules::add);
+            }
         }
+        Map<Reference, ForeignKey.Where> wheres = new HashMap<>();
+        for (Reference key : declared.listDeclaredKeys()) {
+            compileReferenceWhere(key).ifPresent(where -> wheres.put(key, where));
+        }
+        file.getRemovalLimits().forEach(limit -> refusals.runStep(() -> limit.bindTable(resolver, current)));
+        refusals.requireNone();
+        SourceTable offices = requireNonNull(officeId).table();
+        return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, rules);
+    }
+
+    private Compilation createCompilation(Schema schema, SourceTable offices, List<Rule> rules) {
         boolean replicated = builder.getTableIndex(offices) >= 0;
         int officesTable =
                 replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
@@ -129,7 +165,6 @@ public final class RulesCompiler {
                 .getOfficeSchema()
                 .tables()
                 .forEach(table -> current.deliveredTables().add(DeliveredTable.fromTable(table)));
-        file.getRemovalLimits().forEach(limit -> limit.bindTable(resolver, current));
         recordSchema(schema);
         return new Compilation(
                 definition,
@@ -167,97 +202,84 @@ public final class RulesCompiler {
         }
     }
 
-    private Rule compileRule(RuleEntry entry) throws SQLException {
+    private Optional<Rule> compileRule(RuleEntry entry) throws SQLException {
         SourceTable table = resolver.resolveTable(entry.table());
-        int argument = switch (entry.selector()) {
-            case ALL_OFFICES -> 0;
-            case OFFICE_COLUMN -> resolveOfficeColumn(entry, table);
-            case CHILD_OF -> resolveForeignKey(entry, entry.table(), entry.argument());
-            case PARENT_OF -> resolveForeignKey(entry, entry.argument(), entry.table());
-        };
-        Rule.Selector selector = switch (entry.selector()) {
+        Optional<Rule.Selector> selector = refusals.tryStep(() -> switch (entry.selector()) {
             case ALL_OFFICES -> new Rule.AllOffices();
-            case OFFICE_COLUMN -> new Rule.OfficeColumn(argument);
-            case CHILD_OF -> new Rule.ChildOf(argument);
-            case PARENT_OF -> new Rule.ParentOf(argument);
-        };
-        Rule.Filter filter = entry.where() == null ? null : compileFilter(entry, table, entry.where());
-        signatures.add(table.id() + " " + entry.selector().getKey() + " " + argument
-                + (filter == null ? "" : " " + filter.signature()));
-        return new Rule(builder.getTableIndex(table), selector, filter, entry.line());
+            case OFFICE_COLUMN -> new Rule.OfficeColumn(resolveOfficeColumn(entry, table));
+            case CHILD_OF -> new Rule.ChildOf(resolveForeignKey(entry, entry.table(), entry.argument()));
+            case PARENT_OF -> new Rule.ParentOf(resolveForeignKey(entry, entry.argument(), entry.table()));
+        });
+        Rule.Filter filter = entry.where() == null
+                ? null
+                : compileWhere(entry.table(), entry.where(), "the rule on line " + entry.line())
+                        .map(where -> WhereCompiler.createFilter(where, builder.buildColumns(table)))
+                        .orElse(null);
+        Optional<Rule> rule =
+                selector.map(present -> new Rule(builder.getTableIndex(table), present, filter, entry.line()));
+        rule.ifPresent(present -> signatures.add(table.id() + " " + present.selector() + present.getFilterSignature()));
+        return rule;
     }
 
-    private Rule.Filter compileFilter(RuleEntry entry, SourceTable table, RulesFile.Where where) throws SQLException {
-        String context = "in the where predicate of table " + table.getDisplayName() + ": ";
-        List<String> operands = new ArrayList<>();
-        int ruleIndex = file.getEntries().indexOf(entry);
-        List<BoundLabel> labels =
-                resolver.followsBindings() ? previous.labels().getOrDefault(ruleIndex, List.of()) : List.of();
-        String sql = BoundLabel.renameLabels(connection, where.sql(), labels, identities.isRestored());
-        PredicateParser parser = new PredicateParser(sql, name -> {
-            SourceColumn column = resolveIncludedColumn(entry, table, new Name(name, where.line()));
-            operands.add(column.id() + " " + builder.buildColumn(table, column).sqlType());
-            return new Expression.ColumnReference(
-                    column.withReplicated(builder.buildColumn(table, column)),
-                    builder.getColumnIndex(table, column.id()));
-        });
+    /** Returns the disjunction of the predicates of the entries that declare {@code key}, unless one of them has none. */
+    private Optional<ForeignKey.Where> compileReferenceWhere(Reference key) throws SQLException {
+        List<ForeignKey.Where> wheres = new ArrayList<>();
+        for (RulesFile.ReferenceEntry entry : declared.getEntries(key)) {
+            if (entry.where() != null) {
+                compileWhere(
+                                entry.table(),
+                                entry.where(),
+                                builder.getForeignKeyIndex(key) < 0 ? null : "the reference on line " + entry.line())
+                        .ifPresent(wheres::add);
+            }
+        }
+        return wheres.size() < declared.getEntries(key).size()
+                ? Optional.empty()
+                : Optional.of(WhereCompiler.createDisjunction(wheres));
+    }
+
+    /** Unless {@code dependent} is null, it needs the columns of {@code where}, which must then not be excluded. */
+    private Optional<ForeignKey.Where> compileWhere(Name tableName, RulesFile.Where where, @Nullable String dependent)
+            throws SQLException {
+        SourceTable table = resolver.resolveTable(tableName);
         try {
-            PredicateCompiler compiler = new PredicateCompiler(connection);
-            Predicate<Row> predicate = compiler.compilePredicate(parser.parsePredicate());
-            current.labels().put(ruleIndex, compiler.getLabels());
-            if (!resolver.followsBindings()) {
-                // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
-                String probe = "SELECT FROM " + Statements.quoteIdentifier(table.namespace()) + "."
-                        + Statements.quoteIdentifier(table.name()) + " WHERE " + parser.formatSql()
-                        + " LIMIT 0";
-                // The lock ends in the same round trip, so that a paused client cannot block DDL.
-                Sql.executeScript(
-                        connection,
-                        connection.getAutoCommit()
-                                ? probe
-                                : "SAVEPOINT probe;" + probe + "; ROLLBACK TO probe; RELEASE probe");
-            }
-            return new Rule.Filter(
-                    parser.formatSql(), parser.formatSql() + operands + compiler.getEnumOrders(), predicate);
-        } catch (PredicateException e) {
-            throw new RulesException(where.line(), context + e.getMessage() + resolver.getRerunHint(), e);
-        } catch (PSQLException e) {
-            ServerErrorMessage error = e.getServerErrorMessage();
-            if (error == null || !String.valueOf(error.getSQLState()).matches(INVALID_PREDICATE_STATES)) {
-                throw e;
-            }
-            String hint = UNDEFINED_OBJECT_STATE.equals(error.getSQLState())
-                    ? "; qualify a user-defined type with its schema"
-                    : "";
-            throw new RulesException(where.line(), context + error.getMessage() + hint + resolver.getRerunHint(), e);
+            return Optional.of(whereCompiler.compileWhere(table, where, name -> {
+                SourceColumn column = resolver.resolveColumn(tableName, name);
+                if (dependent != null) {
+                    excluded.requireIncluded(table, List.of(column.id()), dependent);
+                }
+                return column.withReplicated(builder.buildColumn(table, column));
+            }));
+        } catch (RulesException e) {
+            refusals.addError(e);
+            return Optional.empty();
         }
     }
 
     private int resolveOfficeColumn(RuleEntry entry, SourceTable table) {
-        SourceColumn column = resolveIncludedColumn(entry, table, entry.argument());
-        KeyCompatibility.findRefusal(column, officeId).ifPresent(refusal -> {
+        SourceColumn column = resolver.resolveColumn(entry.table(), entry.argument());
+        excluded.requireIncluded(table, List.of(column.id()), "the rule on line " + entry.line());
+        Optional<String> refusal =
+                officeId == null ? Optional.empty() : KeyCompatibility.findRefusal(column, officeId.column());
+        if (refusal.isPresent()) {
             throw new RulesException(
                     entry.argument().line(),
                     "the office_column of table " + table.getDisplayName() + " cannot be matched with the key of table "
-                            + offices.getDisplayName() + ": " + refusal);
-        });
+                            + requireNonNull(officeId).table().getDisplayName() + ": " + refusal.get());
+        }
         return builder.getColumnIndex(table, column.id());
     }
 
-    private SourceColumn resolveIncludedColumn(RuleEntry entry, SourceTable table, Name name) {
-        SourceColumn column = resolver.resolveColumn(entry.table(), name);
-        excluded.requireIncluded(table, List.of(column.id()), "the rule on line " + entry.line());
-        return column;
-    }
-
     private int resolveForeignKey(RuleEntry entry, Name child, Name parent) {
-        Reference key = resolver.resolveForeignKey(child, parent, entry.via(), entry.line());
+        Reference key = resolver.resolveForeignKey(child, parent, entry.via(), entry.line(), followedKeys);
         SourceTable source = resolver.resolveTable(entry.argument());
         excluded.requireTableIncluded(source, entry.line());
         excluded.requireIncluded(
                 resolver.resolveTable(child), key.childColumnIds(), "the rule on line " + entry.line());
+        declared.requireFollowed(key, entry.line());
         int index = builder.getForeignKeyIndex(key);
-        if (index < 0) {
+        // A rule with an unknown table may be the one that is meant to select those rows.
+        if (index < 0 && entries.size() == file.getEntries().size()) {
             throw new RulesException(
                     entry.line(),
                     "no rule selects rows of table " + source.getDisplayName()

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A syntactically valid rules file. {@link RulesCompiler} resolves its names. */
 public final class RulesFile {
-    private static final int MAX_BYTES = 1 << 20;
+    static final int MAX_BYTES = 1 << 20;
 
     private final String text;
     private final Name officesTable;
     private final List<RuleEntry> entries;
+    private final List<ReferenceEntry> references;
     private final List<Exclusion> exclusions;
     private final List<RemovalLimit> removalLimits;
 
@@ -28,11 +29,13 @@ public final class RulesFile {
             String text,
             Name officesTable,
             List<RuleEntry> entries,
+            List<ReferenceEntry> references,
             List<Exclusion> exclusions,
             List<RemovalLimit> removalLimits) {
         this.text = text;
         this.officesTable = officesTable;
         this.entries = entries;
+        this.references = references;
         this.exclusions = exclusions;
         this.removalLimits = removalLimits;
     }
@@ -72,6 +75,10 @@ public final class RulesFile {
         return entries;
     }
 
+    List<ReferenceEntry> getReferences() {
+        return references;
+    }
+
     List<Exclusion> getExclusions() {
         return exclusions;
     }
@@ -105,7 +112,23 @@ public final class RulesFile {
             List<Name> via,
             @Nullable Where where) {}
 
-    record Where(String sql, int line) {}
+    /**
+     * One entry under {@code references}.
+     *
+     * @param parent null only if {@code follows} is false
+     * @param parentColumns empty for the parent's key
+     */
+    record ReferenceEntry(
+            int line,
+            Name table,
+            List<Name> columns,
+            boolean follows,
+            @Nullable Name parent,
+            List<Name> parentColumns,
+            @Nullable Where where) {}
+
+    /** A predicate. {@code index} numbers the predicates of the file. */
+    record Where(String sql, int line, int index) {}
 
     enum ExclusionKind {
         EXCLUDE,

@@ -1,8 +1,8 @@
 package dev.slicerelay.rules;
 
-import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.rules.RulesFile.Exclusion;
 import dev.slicerelay.rules.RulesFile.ExclusionKind;
+import dev.slicerelay.rules.RulesFile.ReferenceEntry;
 import dev.slicerelay.rules.RulesFile.RuleEntry;
 import dev.slicerelay.rules.RulesFile.SelectorKind;
 import dev.slicerelay.rules.RulesFile.Where;
@@ -13,16 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.snakeyaml.engine.v2.api.LoadSettings;
-import org.snakeyaml.engine.v2.api.lowlevel.Compose;
-import org.snakeyaml.engine.v2.api.lowlevel.Parse;
-import org.snakeyaml.engine.v2.events.CollectionEndEvent;
-import org.snakeyaml.engine.v2.events.CollectionStartEvent;
-import org.snakeyaml.engine.v2.events.Event;
-import org.snakeyaml.engine.v2.exceptions.Mark;
-import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
-import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
@@ -32,7 +25,9 @@ import org.snakeyaml.engine.v2.nodes.Tag;
 
 /** Converts YAML nodes, which carry line numbers, to a {@link RulesFile}. */
 final class RulesParser {
-    private static final int MAX_DEPTH = 20;
+    private static final int MAX_NAME_LENGTH = 200;
+    private static final List<String> REFERENCE_KEYS =
+            List.of("table", "columns", "parent", "parent_columns", "where", "follow");
     private static final List<String> SELECTOR_KEYS =
             Stream.of(SelectorKind.values()).map(SelectorKind::getKey).toList();
     private static final List<String> EXCLUSION_KEYS =
@@ -43,62 +38,48 @@ final class RulesParser {
                     Stream.of("table", "via", "where"), SELECTOR_KEYS.stream())
             .toList();
 
+    private final Refusals refusals = new Refusals();
+    private int whereCount;
+
     private RulesParser() {}
 
     static RulesFile parseFile(String text) {
-        Node root = composeDocument(text);
-        Map<String, Node> fields = readFields(root, "the file", List.of("offices", "rules", "tables"));
+        return new RulesParser().readFile(text, YamlDocument.composeDocument(text));
+    }
+
+    private RulesFile readFile(String text, Node root) {
+        Map<String, Node> fields = readFields(root, "the file", List.of("offices", "rules", "references", "tables"));
         Name offices = readName(requireField(root, fields, "offices"), "offices");
         Node rules = requireField(root, fields, "rules");
         if (!(rules instanceof SequenceNode sequence) || sequence.getValue().isEmpty()) {
             throw new RulesException(getLine(rules), "\"rules\" must be a list of at least one rule");
         }
-        List<RuleEntry> entries =
-                sequence.getValue().stream().map(RulesParser::readEntry).toList();
+        List<RuleEntry> entries = readList(rules, "rules", this::readEntry);
+        List<ReferenceEntry> references = readList(fields.get("references"), "references", this::readReference);
         Node tables = fields.get("tables");
         List<Exclusion> exclusions = new ArrayList<>();
         List<RemovalLimit> limits = new ArrayList<>();
         if (tables != null) {
-            readMapping(tables, "\"tables\"").forEach((table, node) -> readTableEntry(table, node, exclusions, limits));
+            readMapping(tables, "\"tables\"")
+                    .forEach((table, node) -> refusals.runStep(() -> readTableEntry(table, node, exclusions, limits)));
         }
-        return new RulesFile(text, offices, entries, exclusions, limits);
+        refusals.requireNone();
+        return new RulesFile(text, offices, entries, references, exclusions, limits);
     }
 
-    private static Node composeDocument(String text) {
-        try {
-            requireBoundedDepth(text);
-            return new Compose(LoadSettings.builder().build())
-                    .composeString(text)
-                    .orElseThrow(() ->
-                            new RulesException(1, "the file is empty; it needs the keys \"offices\" and \"rules\""));
-        } catch (MarkedYamlEngineException e) {
-            String context = e.getContextMark()
-                    .map(mark -> " (" + e.getContext() + " from line " + getLine(mark) + ")")
-                    .orElse("");
-            throw new RulesException(
-                    e.getProblemMark().map(RulesParser::getLine).orElse(1),
-                    "invalid YAML: " + e.getProblem() + context,
-                    e);
-        } catch (YamlEngineException e) {
-            throw new ConfigurationException("rules file: invalid YAML: " + e.getMessage(), e);
+    private <T> List<T> readList(@Nullable Node node, String key, Function<Node, T> readElement) {
+        if (node == null || node.getTag().equals(Tag.NULL)) {
+            return List.of();
         }
+        if (!(node instanceof SequenceNode sequence)) {
+            throw new RulesException(getLine(node), "\"" + key + "\" must be a list");
+        }
+        return sequence.getValue().stream()
+                .flatMap(element -> refusals.tryStep(() -> readElement.apply(element)).stream())
+                .toList();
     }
 
-    /** The composer is recursive and has no depth limit of its own. */
-    private static void requireBoundedDepth(String text) {
-        int depth = 0;
-        for (Event event : new Parse(LoadSettings.builder().build()).parseString(text)) {
-            if (event instanceof CollectionEndEvent) {
-                depth--;
-            } else if (event instanceof CollectionStartEvent && ++depth > MAX_DEPTH) {
-                throw new RulesException(
-                        getLine(event.getStartMark().orElseThrow()),
-                        "the nesting is deeper than the limit of " + MAX_DEPTH + " levels");
-            }
-        }
-    }
-
-    private static RuleEntry readEntry(Node node) {
+    private RuleEntry readEntry(Node node) {
         Map<String, Node> fields = readFields(node, "a rule", RULE_KEYS);
         Name table = readName(requireField(node, fields, "table"), "table");
         SelectorKind selector =
@@ -113,14 +94,61 @@ final class RulesParser {
                 && (via.isEmpty() || selector == SelectorKind.ALL_OFFICES || selector == SelectorKind.OFFICE_COLUMN)) {
             throw new RulesException(getLine(viaNode), "\"via\" needs child_of or parent_of, and at least one column");
         }
-        Node where = fields.get("where");
-        return new RuleEntry(
+
+        return new RuleEntry(getLine(node), table, selector, argument, via, readWhere(fields.get("where")));
+    }
+
+    private @Nullable Where readWhere(@Nullable Node node) {
+        return node == null ? null : new Where(readScalar(node, "where"), getLine(node), whereCount++);
+    }
+
+    private ReferenceEntry readReference(Node node) {
+        Map<String, Node> fields = readFields(node, "a reference", REFERENCE_KEYS);
+        Name table = readName(requireField(node, fields, "table"), "table");
+        List<Name> columns = readColumns(requireField(node, fields, "columns"), "columns");
+        Node follow = fields.get("follow");
+        boolean follows = follow == null || readBoolean(follow, "follow");
+        Node parent = fields.get("parent");
+        Node parentColumns = fields.get("parent_columns");
+        Where where = readWhere(fields.get("where"));
+        if (follows && parent == null) {
+            throw new RulesException(
+                    getLine(node),
+                    "a reference needs \"parent\" to declare it, or \"follow: false\" to stop following a foreign key");
+        }
+        if (!follows && (where != null || parentColumns != null)) {
+            throw new RulesException(
+                    getLine(node), "a reference with \"follow: false\" cannot have where or parent_columns");
+        }
+        if (where != null && PredicateTokens.readsClock(where.sql())) {
+            throw new RulesException(
+                    where.line(),
+                    "the where predicate of a reference cannot use the current time; put that test in a rule");
+        }
+        return new ReferenceEntry(
                 getLine(node),
                 table,
-                selector,
-                argument,
-                via,
-                where == null ? null : new Where(readScalar(where, "where"), getLine(where)));
+                columns,
+                follows,
+                parent == null ? null : readName(parent, "parent"),
+                parentColumns == null ? List.of() : readColumns(parentColumns, "parent_columns"),
+                where);
+    }
+
+    private static List<Name> readColumns(Node node, String key) {
+        List<Name> names = readNames(node, key);
+        if (names.isEmpty()) {
+            throw new RulesException(getLine(node), "\"" + key + "\" needs at least one column");
+        }
+        return names;
+    }
+
+    private static boolean readBoolean(Node node, String key) {
+        String text = readName(node, key).text();
+        if (!text.matches("(?i)true|false")) {
+            throw new RulesException(getLine(node), "\"" + key + "\" must be true or false, found \"" + text + "\"");
+        }
+        return Boolean.parseBoolean(text);
     }
 
     private static void readTableEntry(Name table, Node node, List<Exclusion> exclusions, List<RemovalLimit> limits) {
@@ -211,7 +239,12 @@ final class RulesParser {
     }
 
     private static Name readName(Node node, String key) {
-        return new Name(readScalar(node, key), getLine(node));
+        String text = readScalar(node, key);
+        if (text.length() > MAX_NAME_LENGTH) {
+            throw new RulesException(
+                    getLine(node), "\"" + key + "\" has a name of more than " + MAX_NAME_LENGTH + " characters");
+        }
+        return new Name(text, getLine(node));
     }
 
     private static String readScalar(Node node, String key) {
@@ -224,10 +257,6 @@ final class RulesParser {
     }
 
     private static int getLine(Node node) {
-        return getLine(node.getStartMark().orElseThrow());
-    }
-
-    private static int getLine(Mark mark) {
-        return mark.getLine() + 1;
+        return YamlDocument.getLine(node.getStartMark().orElseThrow());
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
  * @param tables the replicated tables, parents first
  * @param removedTables the tables that only the installed rules reach
  * @param blobColumns the numeric and money columns with a value that SQLite offices store as a BLOB
+ * @param suggestions likely references that neither the schema nor the rules declare
  */
 public record RulesPlan(
         String officesTable,
@@ -15,7 +16,27 @@ public record RulesPlan(
         List<TablePlan> tables,
         List<String> removedTables,
         List<String> blobColumns,
-        List<OfficePlan> offices) {
+        List<OfficePlan> offices,
+        List<ReferenceCost> referenceCosts,
+        List<Suggestion> suggestions) {
+    /**
+     * The tables that a reference brings.
+     *
+     * @param tableCount the tables to which a shortest path from a rule leads through it, its parent included
+     * @param removedByUnfollowing the tables that {@code follow: false} for it alone would remove
+     * @param removedByExclusion the tables that {@code exclude: true} for its parent would remove
+     */
+    public record ReferenceCost(
+            String table,
+            List<String> columns,
+            String parent,
+            long tableCount,
+            long removedByUnfollowing,
+            long removedByExclusion) {}
+
+    /** A likely reference. {@code entry} is a line for {@code references}. */
+    public record Suggestion(String table, String parent, String entry) {}
+
     /**
      * A replicated table.
      *

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.MoneyText;
@@ -11,8 +12,10 @@ import dev.slicerelay.rules.SourceTable.Index;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link Schema} of the tables that rules and references reach. */
 final class SchemaBuilder {
@@ -21,14 +24,17 @@ final class SchemaBuilder {
     private final List<Long> tableIds;
     private final List<Reference> references;
     private final int moneyFractionDigits;
+    private final long officesTableId;
 
     SchemaBuilder(
             Catalog catalog,
             ExcludedColumns excluded,
             Set<Long> ruleTableIds,
+            long officesTableId,
             TableValidator validator,
             int moneyFractionDigits) {
         this.moneyFractionDigits = moneyFractionDigits;
+        this.officesTableId = officesTableId;
         this.catalog = catalog;
         this.excluded = excluded;
         // Sorting by id makes the order of the tables independent of their names and of the order of the rules.
@@ -65,7 +71,7 @@ final class SchemaBuilder {
     }
 
     /** Returns the replicated tables, followed by the key of {@code offices} if that table is not among them. */
-    Schema buildSchema(SourceTable offices, SourceColumn officeId) {
+    Schema buildSchema(SourceTable offices, SourceColumn officeId, Map<Reference, ForeignKey.Where> wheres) {
         List<Table> tables = new ArrayList<>();
         tableIds.forEach(id -> tables.add(buildTable(catalog.getTable(id))));
         if (getTableIndex(offices) < 0) {
@@ -73,7 +79,7 @@ final class SchemaBuilder {
                     offices.id(),
                     offices.namespace(),
                     offices.name(),
-                    List.of(officeId.replicated()),
+                    List.of(addCaseFolding(officeId.replicated(), officeId)),
                     List.of(0),
                     List.of(),
                     List.of()));
@@ -81,7 +87,9 @@ final class SchemaBuilder {
         return new Schema(
                 catalog.id(),
                 tables,
-                references.stream().map(this::buildForeignKey).toList());
+                references.stream()
+                        .map(key -> buildForeignKey(key, wheres.get(key)))
+                        .toList());
     }
 
     /** Removes the padding of a character(n) that references text, because SQLite would find no parent for it. */
@@ -104,9 +112,18 @@ final class SchemaBuilder {
                                         .type()
                                         .getKind()
                                 == ValueKind.TEXT);
+        if ((isReferenced || (isKeyColumn && table.id() == officesTableId))
+                && source.type().caseFolding() != null) {
+            return addCaseFolding(column, source);
+        }
         return referencesText
                 ? new Column(column.id(), column.name(), column.kind(), 0, PostgresText.UNPADDED_TYPE, column.notNull())
                 : column;
+    }
+
+    private static Column addCaseFolding(Column column, SourceColumn source) {
+        CaseFolding folding = source.type().caseFolding();
+        return folding == null ? column : column.withCaseFolding(folding);
     }
 
     /** In a key or foreign key, numeric and money stay text, which is compared by its bytes. */
@@ -125,10 +142,13 @@ final class SchemaBuilder {
         List<List<Integer>> indexes = getIndexes(table, false)
                 .filter(columns -> !columns.equals(key) && !uniqueKeys.contains(columns))
                 .toList();
-        List<Column> columns = excluded.getIncludedColumns(table)
+        return new Table(table.id(), table.namespace(), table.name(), buildColumns(table), key, uniqueKeys, indexes);
+    }
+
+    List<Column> buildColumns(SourceTable table) {
+        return excluded.getIncludedColumns(table)
                 .map(column -> buildColumn(table, column))
                 .toList();
-        return new Table(table.id(), table.namespace(), table.name(), columns, key, uniqueKeys, indexes);
     }
 
     private Stream<List<Integer>> getIndexes(SourceTable table, boolean unique) {
@@ -140,7 +160,8 @@ final class SchemaBuilder {
                 .distinct();
     }
 
-    private ForeignKey buildForeignKey(Reference key) {
+    /** An office database compares citext by its bytes, so it cannot enforce a key to such a column. */
+    private ForeignKey buildForeignKey(Reference key, ForeignKey.@Nullable Where where) {
         SourceTable child = catalog.getTable(key.childId());
         SourceTable parent = catalog.getTable(key.parentId());
         return new ForeignKey(
@@ -148,7 +169,11 @@ final class SchemaBuilder {
                 getTableIndex(child),
                 getColumnIndexes(child, key.childColumnIds()),
                 getTableIndex(parent),
-                getColumnIndexes(parent, key.parentColumnIds()));
+                getColumnIndexes(parent, key.parentColumnIds()),
+                !key.declared()
+                        && key.parentColumnIds().stream()
+                                .allMatch(id -> parent.getColumn(id).type().caseFolding() == null),
+                where);
     }
 
     private List<Integer> getColumnIndexes(SourceTable table, List<Integer> columnIds) {

@@ -1,5 +1,6 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.io.Statements;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -51,9 +52,10 @@ record SourceTable(
                             identity.id(),
                             identity.getColumnIds(key.childColumnIds),
                             parent.id(),
-                            parent.getColumnIds(key.parentColumnIds));
+                            parent.getColumnIds(key.parentColumnIds),
+                            false);
                 })
-                .sorted(Comparator.comparing(key -> key.childColumnIds + " " + key.parentId + key.parentColumnIds))
+                .sorted(Reference.ORDER)
                 .toList();
         List<Long> newParentIds = parentIds.stream()
                 .map(parentId -> getIdentity.apply(parentId).id())
@@ -106,6 +108,15 @@ record SourceTable(
         return namespace + "." + name;
     }
 
+    String getSqlName() {
+        return Statements.quoteIdentifier(namespace) + "." + Statements.quoteIdentifier(name);
+    }
+
+    /** Returns whether {@code columnIds} include a unique key. */
+    boolean isUnique(List<Integer> columnIds) {
+        return indexes.stream().anyMatch(index -> index.unique() && columnIds.containsAll(index.columnIds()));
+    }
+
     Optional<SourceColumn> findColumn(int columnId) {
         return columns.stream().filter(column -> column.id() == columnId).findFirst();
     }
@@ -147,6 +158,24 @@ record SourceTable(
 
     record Index(List<Integer> columnIds, boolean primary, boolean unique) {}
 
+    /** A foreign key or, if {@code declared}, a reference that only the rules file has. */
     record Reference(
-            String name, long childId, List<Integer> childColumnIds, long parentId, List<Integer> parentColumnIds) {}
+            String name,
+            long childId,
+            List<Integer> childColumnIds,
+            long parentId,
+            List<Integer> parentColumnIds,
+            boolean declared) {
+        /** The order of one table's references, which depends on ids alone. */
+        static final Comparator<Reference> ORDER =
+                Comparator.comparing(key -> key.childColumnIds + " " + key.parentId + key.parentColumnIds);
+
+        boolean hasSameEnds(Reference other) {
+            return childId == other.childId && ORDER.compare(this, other) == 0;
+        }
+
+        String formatDescription() {
+            return declared ? name : "foreign key " + name;
+        }
+    }
 }

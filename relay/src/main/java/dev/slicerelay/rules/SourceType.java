@@ -1,8 +1,10 @@
 package dev.slicerelay.rules;
 
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ValueKind;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source type, after domains are resolved.
@@ -10,8 +12,14 @@ import java.util.Set;
  * @param name the SQL name, without a type modifier
  * @param parts what a value is or contains, through domains, arrays, composites and ranges
  * @param enumLabels the labels of an enum in their sort order; empty for other types
+ * @param caseFolding for citext, unless the database's encoding or locale has rules that it cannot express
  */
-record SourceType(String name, boolean composite, Set<Part> parts, List<String> enumLabels) {
+record SourceType(
+        String name,
+        boolean composite,
+        Set<Part> parts,
+        List<String> enumLabels,
+        @Nullable CaseFolding caseFolding) {
     private static final Set<String> STRING_TYPES = Set.of("text", "character varying", "bpchar", "name");
     private static final Set<String> CANONICAL_TEXT_TYPES = Set.of(
             "uuid",
@@ -48,7 +56,7 @@ record SourceType(String name, boolean composite, Set<Part> parts, List<String> 
     }
 
     static SourceType forName(String name) {
-        return new SourceType(name, false, Set.of(), List.of());
+        return new SourceType(name, false, Set.of(), List.of(), null);
     }
 
     /** Returns the kind of this type's values when no precision is declared. */
@@ -71,6 +79,11 @@ record SourceType(String name, boolean composite, Set<Part> parts, List<String> 
 
     boolean isString() {
         return STRING_TYPES.contains(name);
+    }
+
+    /** Returns whether this is a string type, or citext with a known equality. */
+    boolean isComparableText() {
+        return isString() || caseFolding != null;
     }
 
     boolean isExactNumber() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Refuses a table that cannot be replicated exactly, at the line of the rule that reaches it. */
@@ -17,11 +18,21 @@ final class TableValidator {
     private final Catalog catalog;
     private final ExcludedColumns excluded;
     private final int moneyFractionDigits;
+    private final ToIntFunction<Reference> getDeclarationLine;
+    private final Refusals refusals;
     private final Map<Long, Origin> origins = new HashMap<>();
     private final Map<String, String> officeTableNames = new HashMap<>();
 
     /** {@code ruleLines} has the line of a rule for the id of each table that has one. */
-    TableValidator(Catalog catalog, ExcludedColumns excluded, Map<Long, Integer> ruleLines, int moneyFractionDigits) {
+    TableValidator(
+            Catalog catalog,
+            ExcludedColumns excluded,
+            Map<Long, Integer> ruleLines,
+            int moneyFractionDigits,
+            ToIntFunction<Reference> getDeclarationLine,
+            Refusals refusals) {
+        this.getDeclarationLine = getDeclarationLine;
+        this.refusals = refusals;
         this.moneyFractionDigits = moneyFractionDigits;
         this.catalog = catalog;
         this.excluded = excluded;
@@ -35,15 +46,22 @@ final class TableValidator {
         requireCapturable(table, origin);
         requireDistinctOfficeNames(table, origin);
         requireReplicableTypes(table, origin);
-        excluded.requireInheritedExcluded(catalog, table);
+        refusals.runStep(() -> excluded.requireInheritedExcluded(catalog, table));
         for (Reference key : table.references()) {
-            String description = "foreign key " + key.name();
-            excluded.requireIncluded(table, key.childColumnIds(), description);
-            excluded.requireIncluded(catalog.getTable(key.parentId()), key.parentColumnIds(), description);
-            findRefusal(table, key).ifPresent(refusal -> {
-                throw origin.createError(
-                        table, "has the " + description + ", which cannot be replicated exactly: " + refusal);
-            });
+            String description = key.formatDescription();
+            refusals.runStep(() ->
+                    excluded.requireIncluded(catalog.getTable(key.parentId()), key.parentColumnIds(), description));
+            findRefusal(table, key)
+                    .ifPresent(
+                            refusal -> refusals.addError(
+                                    (key.declared() ? new Origin(getDeclarationLine.applyAsInt(key), "") : origin)
+                                            .createError(
+                                                    table,
+                                                    "has the " + description + ", which cannot be replicated exactly: "
+                                                            + refusal
+                                                            + (key.declared()
+                                                                    ? ""
+                                                                    : ", or list the key under references with follow: false"))));
             origins.putIfAbsent(
                     key.parentId(), new Origin(origin.line, " (referenced by " + table.getDisplayName() + ")"));
         }
@@ -53,11 +71,14 @@ final class TableValidator {
     SourceColumn getOfficeIdColumn(SourceTable offices, int line) {
         Origin origin = new Origin(line, "");
         requireCapturable(offices, origin);
+        if (offices.refusal() != null) {
+            throw origin.createError(offices, offices.refusal());
+        }
         List<Integer> key = excluded.chooseKey(offices);
         if (key.size() != 1) {
             throw origin.createError(
                     offices,
-                    "has the key " + offices.getColumnNames(key)
+                    (key.isEmpty() ? "has no key" : "has the key " + offices.getColumnNames(key))
                             + ", but an office id is one column; name a table with a single integer, text or uuid key column");
         }
         SourceColumn column = offices.getColumn(key.getFirst());
@@ -78,7 +99,7 @@ final class TableValidator {
             case INTEGER, DECIMAL -> true;
             case NUMERIC -> column.replicated().sqlType().endsWith(",0)");
             default ->
-                type.isString()
+                type.isComparableText()
                         || type.name().equals("uuid")
                         || !type.enumLabels().isEmpty();
         };
@@ -87,8 +108,9 @@ final class TableValidator {
     private Optional<String> findRefusal(SourceTable child, Reference key) {
         SourceTable parent = catalog.getTable(key.parentId());
         Set<Integer> referenced = Set.copyOf(key.parentColumnIds());
-        if (parent.indexes().stream()
-                .noneMatch(index -> index.unique() && referenced.equals(Set.copyOf(index.columnIds())))) {
+        if (!key.declared()
+                && parent.indexes().stream()
+                        .noneMatch(index -> index.unique() && referenced.equals(Set.copyOf(index.columnIds())))) {
             return Optional.of("it references one partition of " + parent.getDisplayName() + ", and "
                     + parent.getColumnNames(key.parentColumnIds())
                     + " is not unique across partitions; reference a key of the partitioned table");
@@ -100,30 +122,31 @@ final class TableValidator {
                 .findFirst();
     }
 
-    private static void requireCapturable(SourceTable table, Origin origin) {
+    private void requireCapturable(SourceTable table, Origin origin) {
         if (table.refusal() != null) {
-            throw origin.createError(table, table.refusal());
+            refusals.addError(origin.createError(table, table.refusal()));
         }
         // A foreign key ignores inheritance children, so a table that is only referenced needs just its own rows.
         if (table.inherited() && origin.note.isEmpty()) {
-            throw origin.createError(
+            refusals.addError(origin.createError(
                     table,
                     "has inheritance children, across which its key is not unique; convert it to"
-                            + " declarative partitioning, or write rules for the child tables only");
+                            + " declarative partitioning, or write rules for the child tables only"));
         }
-        if (table.getCandidateKeys().isEmpty()) {
-            throw origin.createError(
+        refusals.runStep(() -> excluded.requireIncluded(table, excluded.chooseKey(table), "the table's key"));
+        if (table.getCandidateKeys().isEmpty() && table.refusal() == null) {
+            refusals.addError(origin.createError(
                     table,
                     "has neither a primary key nor a NOT NULL unique key; add one with ALTER TABLE "
-                            + table.getDisplayName() + " ADD PRIMARY KEY (...)");
+                            + table.getDisplayName() + " ADD PRIMARY KEY (...)"));
         }
     }
 
     private void requireReplicableTypes(SourceTable table, Origin origin) {
         excluded.getIncludedColumns(table)
                 .forEach(column -> findTypeRefusal(column).ifPresent(refusal -> {
-                    throw origin.createError(
-                            table, "has the column " + column.name() + refusal + ", or list it under exclude_columns");
+                    refusals.addError(origin.createError(
+                            table, "has the column " + column.name() + refusal + ", or list it under exclude_columns"));
                 }));
     }
 
@@ -150,22 +173,22 @@ final class TableValidator {
     private void requireDistinctOfficeNames(SourceTable table, Origin origin) {
         String name = Statements.foldAsciiCase(table.getDisplayName());
         if (name.startsWith("_slicerelay") || name.startsWith("sqlite_")) {
-            throw origin.createError(
-                    table, "starts with _slicerelay or sqlite_, which office databases reserve; rename it");
+            refusals.addError(origin.createError(
+                    table, "starts with _slicerelay or sqlite_, which office databases reserve; rename it"));
         }
         String otherTable = officeTableNames.put(name, table.getDisplayName());
         if (otherTable != null) {
-            throw origin.createError(
-                    table, "has the same name in SQLite as table " + otherTable + "; rename one of them");
+            refusals.addError(origin.createError(
+                    table, "has the same name in SQLite as table " + otherTable + "; rename one of them"));
         }
         Map<String, String> columnNames = new HashMap<>();
         excluded.getIncludedColumns(table).forEach(column -> {
             String otherColumn = columnNames.put(Statements.foldAsciiCase(column.name()), column.name());
             if (otherColumn != null) {
-                throw origin.createError(
+                refusals.addError(origin.createError(
                         table,
                         "has the columns " + otherColumn + " and " + column.name()
-                                + ", which have the same name in SQLite; rename or exclude one of them");
+                                + ", which have the same name in SQLite; rename or exclude one of them"));
             }
         });
     }

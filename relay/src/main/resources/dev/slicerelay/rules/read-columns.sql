@@ -32,6 +32,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
            ELSE 'text'
        END AS portable_type,
        t.typtype = 'c' AS composite,
+    t.typtype = 'b' AND t.typname = 'citext' AS is_citext,
        ARRAY(SELECT part_name FROM special_type WHERE id = a.atttypid) AS parts,
        CASE WHEN t.typtype = 'e'
            THEN ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)

@@ -93,7 +93,7 @@ final class KeyEqualityTest {
                 }
                 // The values at these indexes differ only in trailing spaces.
                 if (parent.category().equals("string") && Set.of("2", "3").contains(parentId)) {
-                    try (SliceQuery slice = SliceQuery.evaluate(connection, definition, parentId)) {
+                    try (SliceQuery slice = SliceQuery.evaluate(connection, definition, parentId, 0)) {
                         assertThat(fixture.queryTexts("SELECT member.id FROM " + slice.getFromClause(1)))
                                 .as("SliceQuery from %s to %s, parent %s", child, parent, parentId)
                                 .containsExactlyInAnyOrderElementsOf(expected);

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.TestInstance;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class PlannerTest {
+    private static final RulesFile FILE_WITHOUT_REFERENCES =
+            RulesFixture.parseRules("- {table: employee, all_offices: true}");
+
     @AutoClose
     private final RulesFixture fixture = new RulesFixture();
 
@@ -41,7 +44,7 @@ final class PlannerTest {
 
     @Test
     void countsRecursiveSlicesOfSampleOffices() throws SQLException {
-        RulesPlan plan = Planner.createPlan(fixture.getSource(), installed, null, List.of());
+        RulesPlan plan = Planner.createPlan(fixture.getSource(), FILE_WITHOUT_REFERENCES, installed, null, List.of());
         assertThat(plan.offices()).extracting(OfficePlan::officeId).containsExactly("1", "6", "11");
         // Employees 1 and 2 are only referenced, so they select neither employee 6 nor note 1.
         assertThat(plan.offices().getFirst().tables())
@@ -55,7 +58,8 @@ final class PlannerTest {
                 - {table: employee, parent_of: employee}
                 tables: {employee: {exclude_columns: [salary]}}
                 """).definition();
-        RulesPlan plan = Planner.createPlan(fixture.getSource(), proposed, installed, List.of("1"));
+        RulesPlan plan =
+                Planner.createPlan(fixture.getSource(), FILE_WITHOUT_REFERENCES, proposed, installed, List.of("1"));
         assertThat(plan.removedTables()).containsExactly("note");
         assertThat(plan.tables())
                 .containsExactly(new TablePlan(
@@ -93,7 +97,7 @@ final class PlannerTest {
         try (Connection connection = fixture.getSource().openConnection()) {
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             connection.setAutoCommit(false);
-            try (SliceQuery slice = SliceQuery.evaluate(connection, definition, "1")) {
+            try (SliceQuery slice = SliceQuery.evaluate(connection, definition, "1", 0)) {
                 assertThat(slice.getRowCount(definition.rules().getFirst().table()))
                         .isEqualTo(5000);
                 String query = "SELECT sum(pg_stat_get_xact_blocks_fetched(relid)) FROM pg_stat_xact_user_tables";
@@ -106,7 +110,8 @@ final class PlannerTest {
 
     @Test
     void refusesUnknownOffice() {
-        assertThatThrownBy(() -> Planner.createPlan(fixture.getSource(), installed, null, List.of("12")))
+        assertThatThrownBy(() -> Planner.createPlan(
+                        fixture.getSource(), FILE_WITHOUT_REFERENCES, installed, null, List.of("12")))
                 .hasMessage("office 12 does not exist in table branch");
     }
 }

@@ -97,7 +97,7 @@ final class PredicateTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             titel = 'a'                | the nearest valid name is "title"
             lower(title) = 'a'         | lower(...) is not supported
-            id + 1 = 2                 | found "+"
+            id + 1 = 2                 | the only supported arithmetic
             id IN (SELECT 1)           | found "SELECT"
             id = 1; SELECT 1           | found ";"
             title = 'a                 | expected a column or a constant
@@ -108,7 +108,11 @@ final class PredicateTest {
             email = 'a'                | cannot be evaluated outside PostgreSQL
             email LIKE 'a'             | LIKE needs a text, varchar or char column
             title LIKE 'a\\'           | must not end with its escape character
-            due < current_date         | found "current_date"
+            due + 1 < current_date     | the only supported arithmetic
+            id < now()                 | use a date, timestamp or timestamptz
+            due < localtimestamp       | found "localtimestamp"
+            due < now() - 1            | operator does not exist
+            due < now() - interval '2000 years' | exceeds the limit of 1,000 years
             due < 'today'              | can depend on the clock
             due < '01/02/03'         | write it in the form '2024-12-31'
             seen < '2024-01-01'        | write it in the form '2024-12-31 00:00+00'

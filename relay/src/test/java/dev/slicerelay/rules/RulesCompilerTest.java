@@ -265,7 +265,7 @@ final class RulesCompilerTest {
             CREATE TYPE type_range AS RANGE (subtype = regtype); ALTER TABLE product ADD types type_multirange | has the column types of type public.type_multirange
             CREATE TABLE acl (items aclitem[]); CREATE TYPE history AS (versions acl[]); CREATE DOMAIN acl_log AS history; ALTER TABLE product ADD log acl_log | has the column log of type public.history
             ALTER TABLE product RENAME TO sqlite_product | which office databases reserve
-            CREATE EXTENSION citext; ALTER TABLE invoice ALTER code TYPE citext; ALTER TABLE product ALTER code TYPE citext | has type public.citext
+            ALTER TABLE product ADD a interval UNIQUE, ADD b interval REFERENCES product (a) | has type interval
             CREATE COLLATION folded (provider = icu, locale = 'und', deterministic = false); ALTER TABLE product ADD a text COLLATE folded UNIQUE, ADD b text COLLATE folded REFERENCES product (a) | nondeterministic collation folded
             """)
     void refusesInexactSchemas(String script, String cause) {

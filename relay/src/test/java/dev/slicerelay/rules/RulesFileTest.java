@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,10 @@ final class RulesFileTest {
             "closed_on IS NULL"      | ""                  | 3 | "where" needs a single, non-empty value
             "closed_on IS NULL"      | null                | 3 | "where" needs a single, non-empty value
             "closed_on IS NULL"      | id IN (1, 2)        | 3 | quote a value that contains a comma
+            "closed_on IS NULL"      | "a = '\\UFFFFFFFF'" | 3 | denotes no Unicode character
+            "closed_on IS NULL"      | "a = '\\U00110000'" | 3 | invalid YAML
+            "closed_on IS NULL"      | "a = '\\0'"         | 3 | U+0000 is not allowed
+            "closed_on IS NULL"      | "a = '\\uD800'"     | 3 | U+D800 is not allowed
             [bill_to_id]             | [bill_to_id         | 7 | invalid YAML
             """)
     void reportsLineAndCause(String original, String replacement, int line, String cause) {
@@ -71,7 +76,38 @@ final class RulesFileTest {
     }
 
     @Test
+    void refusesAliasesThatExpandBeyondTheSizeLimit() {
+        String rule = "{table: a, all_offices: true, where: &text \"id IN (" + "12345,".repeat(100_000) + "0)\"}";
+        for (String repetition : List.of("- *rule\n", "- {table: b, all_offices: true, where: *text }\n")) {
+            assertThatThrownBy(() -> RulesFixture.parseRules("- &rule " + rule + "\n" + repetition.repeat(49)))
+                    .hasMessageContainingAll("line 4:", "aliases expanded");
+        }
+    }
+
+    @Test
+    void reportsEveryMalformedEntry() {
+        assertThatThrownBy(() -> RulesFile.parse(RULES.replace("where:", "were:") + """
+                references:
+                  - {table: a, columns: [b]}
+                  - {table: a, columns: [], parent: c}
+                  - {table: a, columns: [b], follow: never}
+                  - {table: a, columns: [b], follow: false, where: d}
+                  - {table: a, columns: [b], parent: c, where: d > now()}
+                """))
+                .hasMessageContainingAll(
+                        "6 errors",
+                        "line 3: unknown key",
+                        "line 10: a reference needs",
+                        "line 11: \"columns\" needs",
+                        "line 12: \"follow\" must be",
+                        "line 13: a reference with",
+                        "line 14: the where predicate of a reference cannot use the current time");
+    }
+
+    @Test
     void refusesOtherDocuments() {
+        assertThatThrownBy(() -> RulesFile.parse(RULES.replace("IS NULL", "\0")))
+                .hasMessageContainingAll("line 3:", "U+0000");
         assertThatThrownBy(() -> RulesFile.parse("# comment\n")).hasMessageContaining("the file is empty");
         assertThatThrownBy(() -> RulesFile.parse(RULES + "---\n" + RULES)).hasMessageContaining("line 9");
         assertThatThrownBy(() -> RulesFile.parse("[".repeat(100_000))).isInstanceOf(ConfigurationException.class);

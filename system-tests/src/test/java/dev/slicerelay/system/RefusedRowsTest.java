@@ -128,7 +128,7 @@ class RefusedRowsTest {
     }
 
     /** Refuses {@code event} if the name in {@code image}, NEW or OLD, is in the local table {@code blocked}. */
-    private static void addBlockingTrigger(Database database, String tableName, String event, String image) {
+    static void addBlockingTrigger(Database database, String tableName, String event, String image) {
         String name = "block_" + event;
         String header = "CREATE TRIGGER " + name + " AFTER " + event + " ON " + tableName + " FOR EACH ROW ";
         String condition = image + ".name IN (SELECT name FROM blocked)";

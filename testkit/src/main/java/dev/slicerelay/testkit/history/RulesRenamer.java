@@ -34,6 +34,7 @@ final class RulesRenamer {
         ObjectNode document = (ObjectNode) ResolvedRules.parseYaml(rulesText);
         document.put("offices", renameTable(document.path("offices").asText()));
         document.path("rules").forEach(rule -> rewriteRule((ObjectNode) rule));
+        document.path("references").forEach(entry -> rewriteRule((ObjectNode) entry));
         JsonNode oldTables = document.path("tables");
         ObjectNode newTables = document.putObject("tables");
         oldTables.forEachEntry((oldName, options) -> {
@@ -45,12 +46,15 @@ final class RulesRenamer {
         return document.toString();
     }
 
+    /** Rewrites a rule or an entry under {@code references}. */
     private void rewriteRule(ObjectNode rule) {
-        Stream.of("table", "child_of", "parent_of")
+        Stream.of("table", "child_of", "parent_of", "parent")
                 .filter(rule::has)
                 .forEach(key -> rule.put(key, renameTable(rule.path(key).asText())));
         String tableName = rule.path("table").asText();
         renameColumns(rule, "via", rule.path("parent_of").asText(tableName));
+        renameColumns(rule, "columns", tableName);
+        renameColumns(rule, "parent_columns", rule.path("parent").asText());
         if (rule.has("office_column")) {
             rule.put(
                     "office_column",

@@ -8,6 +8,8 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,6 +30,9 @@ import org.postgresql.jdbc.PgResultSet;
  * as in PostgreSQL's equality.
  */
 public final class CanonicalRowFormatter {
+    /** The column that offices add to a table without a key. */
+    private static final String ADDED_KEY_COLUMN = "_slicerelay_key";
+
     private static final int MAX_DOUBLE_PRECISION = 15;
     private static final Pattern PADDED_DECIMAL = Pattern.compile("-?\\d+\\.\\d*0");
     private static final Pattern ISO_TIMESTAMP = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) ([\\d:]+)\\.?(\\d*)(\\+00)?");
@@ -57,6 +62,18 @@ public final class CanonicalRowFormatter {
         return new SplittableRandom(hash).nextLong();
     }
 
+    /** Returns {@code rows} as a set, in which each repetition of a row ends with its number. */
+    static Set<String> numberDuplicates(List<String> rows) {
+        Set<String> distinctRows = new LinkedHashSet<>();
+        Map<String, Integer> repetitionCounts = new HashMap<>();
+        for (String row : rows) {
+            if (!distinctRows.add(row)) {
+                distinctRows.add(row + " #" + repetitionCounts.merge(row, 1, Integer::sum));
+            }
+        }
+        return distinctRows;
+    }
+
     /** Formats the current row of {@code result}. A PostgreSQL session must have the time zone UTC. */
     public String formatRow(ResultSet result) throws SQLException {
         if (columnIndexes.isEmpty()) {
@@ -64,6 +81,7 @@ public final class CanonicalRowFormatter {
             for (int index = firstColumnIndex; index <= metadata.getColumnCount(); index++) {
                 columnIndexes.put(metadata.getColumnLabel(index), index);
             }
+            columnIndexes.remove(ADDED_KEY_COLUMN);
         }
         StringBuilder row = new StringBuilder(tableName);
         for (Map.Entry<String, Integer> column : columnIndexes.entrySet()) {

@@ -28,7 +28,7 @@ public final class OfficeStateReader implements AutoCloseable {
                     connection, "SELECT * FROM " + table.getValue(), result -> rows.add(formatter.formatRow(result)));
         }
         connection.rollback();
-        return rows;
+        return List.copyOf(CanonicalRowFormatter.numberDuplicates(rows));
     }
 
     /** PostgreSQL's ALTER TABLE ignores snapshots, so the tables are locked before the snapshot is taken. */

@@ -9,13 +9,17 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 
@@ -40,9 +44,18 @@ public final class ResolvedRules {
      * @throws IllegalArgumentException if a name or a foreign key of the rules is missing or ambiguous
      */
     public ResolvedRules(Connection connection, String rulesText) throws SQLException {
+        this(connection, rulesText, "TABLE pg_constraint");
+    }
+
+    /** {@code keyQuery} returns the foreign keys to follow, with the columns of {@code pg_constraint}. */
+    public ResolvedRules(Connection connection, String rulesText, String keyQuery) throws SQLException {
         JsonNode document = parseYaml(rulesText);
         catalog = Relation.readAll(connection);
-        readReferences(connection);
+        readReferences(connection, keyQuery);
+        document.path("references")
+                .valueStream()
+                .sorted(Comparator.comparing(entry -> entry.path("follow").asBoolean(true)))
+                .forEach(this::applyReferenceEntry);
         Relation offices = findRelation(document.path("offices").asText());
         officeQuery = "SELECT "
                 + Queries.quoteIdentifier(offices.keyColumnNames().getFirst()) + " AS id FROM " + offices.sqlName();
@@ -52,6 +65,30 @@ public final class ResolvedRules {
         document.path("rules").forEach(this::addRule);
         replicatedColumns.forEach(
                 (relation, columns) -> columns.removeAll(excludedColumns.getOrDefault(relation, Set.of())));
+    }
+
+    private void applyReferenceEntry(JsonNode entry) {
+        Relation child = findRelation(entry.path("table").asText());
+        Relation parent =
+                entry.has("parent") ? findRelation(entry.path("parent").asText()) : null;
+        List<String> columns = List.copyOf(findColumns(child, entry.path("columns")));
+        if (parent == null || !entry.path("follow").asBoolean(true)) {
+            referencingColumns
+                    .entrySet()
+                    .removeIf(key -> key.getKey().from().equals(child)
+                            && (parent == null || key.getKey().to().equals(parent))
+                            && Set.copyOf(key.getValue()).equals(Set.copyOf(columns)));
+            return;
+        }
+        List<String> parentColumns = entry.path("parent_columns").isEmpty()
+                ? parent.keyColumnNames()
+                : List.copyOf(findColumns(parent, entry.path("parent_columns")));
+        String condition = IntStream.range(0, columns.size())
+                .mapToObj(index -> "parent." + Queries.quoteIdentifier(parentColumns.get(index)) + " = child."
+                        + Queries.quoteIdentifier(columns.get(index)))
+                .collect(Collectors.joining(" AND "));
+        referencingColumns.put(
+                new JoinEdge(child, parent, true, condition, entry.path("where").asText("true"), "true"), columns);
     }
 
     private void applyExclusions(Connection connection, Relation relation, JsonNode options) throws SQLException {
@@ -82,7 +119,11 @@ public final class ResolvedRules {
         for (RootRule rule : rootRules) {
             Queries.execute(connection, "EXPLAIN " + rule.query());
         }
-        for (JoinEdge edge : selectingEdges) {
+        for (JoinEdge edge : Stream.concat(
+                        selectingEdges.stream(),
+                        getReferenceEdges().stream()
+                                .filter(other -> !other.childPredicate().equals("true")))
+                .toList()) {
             Queries.execute(connection, "EXPLAIN " + edge.formatQuery("true"));
         }
     }
@@ -117,15 +158,15 @@ public final class ResolvedRules {
                 .collect(Collectors.joining(", "));
     }
 
-    private void readReferences(Connection connection) throws SQLException {
+    private void readReferences(Connection connection, String keyQuery) throws SQLException {
         Map<Long, Relation> relationsByOid =
                 catalog.stream().collect(Collectors.toMap(Relation::oid, relation -> relation));
-        Queries.forEachRow(connection, REFERENCES_QUERY, result -> {
+        Queries.forEachRow(connection, REFERENCES_QUERY.replace(":key_query", keyQuery), result -> {
             Relation child = relationsByOid.get(result.getLong("child_oid"));
             Relation parent = relationsByOid.get(result.getLong("parent_oid"));
             if (child != null && parent != null) {
                 referencingColumns.put(
-                        new JoinEdge(child, parent, true, result.getString("join_condition"), "true"),
+                        new JoinEdge(child, parent, true, result.getString("join_condition"), "true", "true"),
                         Queries.getStringList(result, "child_column_names"));
             }
         });
@@ -137,12 +178,10 @@ public final class ResolvedRules {
         markReplicated(relation);
         if (rule.has("child_of")) {
             Relation parent = findRelation(rule.path("child_of").asText());
-            selectingEdges.add(
-                    new JoinEdge(parent, relation, false, findJoinCondition(relation, parent, rule), predicate));
+            findEdges(relation, parent, rule).forEach(edge -> selectingEdges.add(edge.forRule(false, predicate)));
         } else if (rule.has("parent_of")) {
             Relation child = findRelation(rule.path("parent_of").asText());
-            selectingEdges.add(
-                    new JoinEdge(child, relation, true, findJoinCondition(child, relation, rule), predicate));
+            findEdges(child, relation, rule).forEach(edge -> selectingEdges.add(edge.forRule(true, predicate)));
         } else {
             String condition = rule.has("office_column")
                     ? "office.id = t."
@@ -165,17 +204,18 @@ public final class ResolvedRules {
         }
     }
 
-    private String findJoinCondition(Relation child, Relation parent, JsonNode rule) {
+    /** Returns one edge for each declaration of the reference that {@code rule} follows. */
+    private List<JoinEdge> findEdges(Relation child, Relation parent, JsonNode rule) {
         Set<String> via = findColumns(child, rule.path("via"));
-        List<String> conditions = new ArrayList<>();
+        Map<List<String>, List<JoinEdge>> edgesByColumns = new LinkedHashMap<>();
         referencingColumns.forEach((edge, columns) -> {
             if (edge.from().equals(child)
                     && edge.to().equals(parent)
                     && (via.isEmpty() || via.equals(Set.copyOf(columns)))) {
-                conditions.add(edge.joinCondition());
+                edgesByColumns.computeIfAbsent(columns, _ -> new ArrayList<>()).add(edge);
             }
         });
-        return getOnlyMatch(conditions, "the foreign key of rule " + rule);
+        return getOnlyMatch(List.copyOf(edgesByColumns.values()), "the foreign key of rule " + rule);
     }
 
     private Relation findRelation(String name) {
@@ -185,7 +225,7 @@ public final class ResolvedRules {
     private static Set<String> findColumns(Relation relation, JsonNode names) {
         return names.valueStream()
                 .map(name -> findColumn(relation, name.asText()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     private static String findColumn(Relation relation, String name) {

@@ -7,7 +7,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +37,7 @@ public final class SourceState {
 
     /** Returns the slice of {@code officeId} in the form of {@link CanonicalRowFormatter}. */
     public Set<String> computeSlice(ResolvedRules rules, String officeId) throws SQLException {
-        Set<String> slice = new HashSet<>();
+        List<String> slice = new ArrayList<>();
         for (Map.Entry<Relation, Set<TupleId>> entry :
                 graph.computeSlice(rules, officeId).entrySet()) {
             Relation relation = entry.getKey();
@@ -50,7 +49,7 @@ public final class SourceState {
                     rows -> result -> rows.put(TupleId.read(result, 1), formatter.formatRow(result)));
             entry.getValue().forEach(row -> slice.add(requireNonNull(texts.get(row))));
         }
-        return slice;
+        return CanonicalRowFormatter.numberDuplicates(slice);
     }
 
     private <T> T loadOnce(

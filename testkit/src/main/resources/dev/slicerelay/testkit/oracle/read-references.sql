@@ -9,7 +9,7 @@ SELECT k.conrelid AS child_oid,
                          CASE WHEN p.attcollation NOT IN (0, c.attcollation)
                               THEN ' COLLATE ' || p.attcollation::regcollation END),
                   ' AND ') AS join_condition
-FROM pg_constraint k
+FROM (:key_query) k
 CROSS JOIN unnest(k.conkey, k.confkey, k.conpfeqop) AS pair (child_attnum, parent_attnum, operator_oid)
 JOIN pg_attribute c ON c.attrelid = k.conrelid AND c.attnum = pair.child_attnum
 JOIN pg_attribute p ON p.attrelid = k.confrelid AND p.attnum = pair.parent_attnum

@@ -31,7 +31,12 @@ public final class BoundTable {
      * @param reference null if only the office has this foreign key
      * @param lookup finds the parent of a row of this table
      */
-    public record ParentLink(String parentName, @Nullable Reference reference, Lookup lookup) {}
+    public record ParentLink(String parentName, @Nullable Reference reference, Lookup lookup) {
+        /** Returns whether a row may lack its parent. */
+        public boolean allowsOrphans() {
+            return reference != null && !reference.getForeignKey().enforced();
+        }
+    }
 
     /**
      * A foreign key to this table.
@@ -48,7 +53,12 @@ public final class BoundTable {
             RowMapper<String> labelMapper,
             @Nullable Lookup successorLookup,
             boolean defersDelete,
-            boolean defersUpdate) {}
+            boolean defersUpdate) {
+        /** Returns whether a child may lack its parent. */
+        public boolean allowsOrphans() {
+            return reference != null && !reference.getForeignKey().enforced();
+        }
+    }
 
     private static final Pattern BYTEWISE_TYPE = Pattern.compile("text|uuid|character varying[(\\d)]*");
 

@@ -47,6 +47,9 @@ final class ForeignKeyBinder {
         for (Reference reference : Reference.listReferences(schema)) {
             boolean enforced = bindReference(reference);
             ForeignKey key = reference.getForeignKey();
+            if (!key.enforced()) {
+                continue;
+            }
             if (key.childTable() == key.parentTable() && !isKey(tables.get(key.parentTable()), key.parentColumns())) {
                 // SQLite miscounts violations when one update changes both ends of a reference.
                 tables.get(key.childTable()).requireChecks(Operation.UPDATE);
@@ -77,12 +80,12 @@ final class ForeignKeyBinder {
         List<LocalForeignKey> declared = catalog
                 .getForeignKeysTo(parent.getLocal().name())
                 .stream()
-                .filter(local ->
-                        catalog.isSameTable(local.child(), child.getLocal().name())
-                                && pairColumns(
-                                                child.findColumns(local.childColumns()),
-                                                parent.findColumns(local.parentColumns()))
-                                        .equals(pairColumns(childColumns, parentColumns)))
+                .filter(local -> key.enforced()
+                        && catalog.isSameTable(local.child(), child.getLocal().name())
+                        && pairColumns(
+                                        child.findColumns(local.childColumns()),
+                                        parent.findColumns(local.parentColumns()))
+                                .equals(pairColumns(childColumns, parentColumns)))
                 .toList();
         replicatedKeys.addAll(declared);
         child.getParentLinks()

@@ -49,6 +49,11 @@ public final class Reference {
         return foreignKey;
     }
 
+    /** Returns whether a child may spell the value in another case, so that SQL does not find it. */
+    public boolean foldsCase() {
+        return encoder.foldsCase();
+    }
+
     /** Returns the value that a child row references, or null if it references nothing. */
     public byte @Nullable [] encodeChild(byte[] image) {
         return encodeChild(childReader.wrap(image));

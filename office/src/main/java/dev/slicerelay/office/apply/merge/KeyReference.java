@@ -32,6 +32,9 @@ record KeyReference(
     static Map<String, List<KeyReference>> groupByTable(Schema schema, List<LocalForeignKey> declaredKeys) {
         Map<List<Object>, KeyReference> references = new LinkedHashMap<>();
         for (ForeignKey key : schema.foreignKeys()) {
+            if (!key.enforced()) {
+                continue;
+            }
             Table child = schema.getTable(key.childTable());
             Table parent = schema.getTable(key.parentTable());
             List<String> childNames = new ArrayList<>();

@@ -238,13 +238,14 @@ public final class Migration {
         Set<String> checkedNames = new HashSet<>();
         if (stored != null) {
             for (ForeignKey key : stored.foreignKeys()) {
-                if (!storedOrphanTables.contains(key.childTable())) {
+                if (key.enforced() && !storedOrphanTables.contains(key.childTable())) {
                     checkedNames.add(SchemaObjects.getForeignKeyName(stored, key));
                 }
             }
         }
         return schema.foreignKeys().stream()
-                .filter(key -> !createdTables.get(key.childTable())
+                .filter(key -> key.enforced()
+                        && !createdTables.get(key.childTable())
                         && !checkedNames.contains(SchemaObjects.getForeignKeyName(schema, key)))
                 .toList();
     }

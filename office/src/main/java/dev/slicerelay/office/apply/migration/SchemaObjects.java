@@ -107,7 +107,9 @@ final class SchemaObjects {
 
     private Set<String> listObjectNames() {
         Set<String> names = new HashSet<>();
-        schema.foreignKeys().forEach(key -> names.add(getForeignKeyName(schema, key)));
+        schema.foreignKeys().stream()
+                .filter(ForeignKey::enforced)
+                .forEach(key -> names.add(getForeignKeyName(schema, key)));
         IntStream.range(0, schema.tables().size())
                 .forEach(table -> listIndexes(table).forEach(index -> names.add(index.name())));
         return names;
@@ -190,9 +192,10 @@ final class SchemaObjects {
     boolean isDeclarable(ForeignKey key) {
         List<Column> childColumns = schema.getTable(key.childTable()).getColumns(key.childColumns());
         List<Column> parentColumns = schema.getTable(key.parentTable()).getColumns(key.parentColumns());
-        return IntStream.range(0, childColumns.size())
-                .allMatch(index -> dialect.getSchemaStatements()
-                        .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index)));
+        return key.enforced()
+                && IntStream.range(0, childColumns.size())
+                        .allMatch(index -> dialect.getSchemaStatements()
+                                .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index)));
     }
 
     /** The name also covers the types and the parent's key, because a change of either needs the foreign key dropped. */

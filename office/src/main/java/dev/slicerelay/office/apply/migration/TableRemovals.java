@@ -208,12 +208,7 @@ public final class TableRemovals {
                 .toList();
         boolean isUnique = Stream.concat(Stream.of(parent.keyColumns()), parent.uniqueKeys().stream())
                 .anyMatch(unique -> Set.copyOf(unique).equals(Set.copyOf(columns)));
-        ForeignKey converted = new ForeignKey(
-                key.name(),
-                requireNonNull(localIndexes.get(key.childTable())),
-                key.childColumns(),
-                parentIndex,
-                columns);
+        ForeignKey converted = key.withEnds(requireNonNull(localIndexes.get(key.childTable())), parentIndex, columns);
         return isUnique
                         && SchemaObjects.getForeignKeyName(target, converted)
                                 .equals(SchemaObjects.getForeignKeyName(stored, key))

@@ -31,7 +31,18 @@ public final class ExceptionOverlap implements AutoCloseable {
         boolean checksLabels = pending.mayHaveChanges(chunk.table());
         for (Reference reference : references) {
             ForeignKey key = reference.getForeignKey();
-            checksLabels |= key.parentTable() == chunk.table() && pending.mayHaveChanges(key.childTable());
+            boolean hasPendingChildren = key.parentTable() == chunk.table() && pending.mayHaveChanges(key.childTable());
+            checksLabels |= hasPendingChildren;
+            // A merge does not look for the children of a key that is not enforced.
+            if (hasPendingChildren
+                    && !key.enforced()
+                    && (isDelete
+                            || (chunk.operation() == Operation.UPDATE
+                                    && !schema.getTable(chunk.table())
+                                            .keyColumns()
+                                            .containsAll(key.parentColumns())))) {
+                return true;
+            }
             if (!isDelete
                     && key.childTable() == chunk.table()
                     && pending.mayHaveUpserts(key.parentTable())

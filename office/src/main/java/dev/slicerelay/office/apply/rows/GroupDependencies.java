@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
@@ -11,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ final class GroupDependencies {
     private final BoundSchema schema;
     private final PendingChanges pending;
     private final Phase indefinitePhase;
+    private final BitSet unenforcedChildTables = new BitSet();
     private final BitSet blockedIds = new BitSet();
     private final BitSet unpropagatedIds = new BitSet();
 
@@ -59,9 +63,45 @@ final class GroupDependencies {
             values.addAll(encodeReferences(Kind.PARENT_WRITTEN, table, change.getImage()));
             values.addAll(encodeUniqueValues(table, change.getImage()));
         }
+        for (ChildLink link : table.getChildLinks()) {
+            if (link.allowsOrphans()
+                    && change.storedImage != null
+                    && ReferenceChecker.releasesValues(table, link, change)) {
+                values.addAll(encodeReferencedValues(Kind.REFERENCE_REMOVED, List.of(link), change.getStoredImage()));
+                unenforcedChildTables.set(
+                        requireNonNull(link.reference()).getForeignKey().childTable());
+            }
+        }
         for (byte[] value : values) {
             pending.addDependency(change, value);
         }
+    }
+
+    /**
+     * Retains the parents that outdated rows reference through a key that is not enforced. A current row retains none,
+     * because it lacks that parent at the source too.
+     */
+    void retainParentsOfPendingRows(ChangeWriter writer) throws SQLException {
+        for (int tableIndex : unenforcedChildTables.stream().toArray()) {
+            BoundTable table = schema.getTable(tableIndex);
+            for (Phase phase : EnumSet.complementOf(EnumSet.of(Phase.ACTIVE))) {
+                pending.forEachInPhase(
+                        tableIndex,
+                        phase,
+                        batch -> writer.readStoredImages(table, batch, children -> {
+                            for (Change child : Change.selectMatching(children, row -> row.storedImage != null)) {
+                                retainParents(table, child);
+                            }
+                        }));
+            }
+        }
+        removeBlocked(List.of());
+    }
+
+    private void retainParents(BoundTable table, Change child) throws SQLException {
+        blockDependents(
+                encodeReferences(Kind.REFERENCE_REMOVED, table, child.getStoredImage()),
+                PendingCause.forChild(pending.formatLabel(child), false));
     }
 
     /** Removes those of {@code changes} that have a cause from the group, and then their dependents. */
@@ -94,9 +134,7 @@ final class GroupDependencies {
                             label, change.getPendingCause().definite()));
         }
         if (change.storedImage != null) {
-            blockDependents(
-                    encodeReferences(Kind.REFERENCE_REMOVED, table, change.getStoredImage()),
-                    PendingCause.forChild(label, false));
+            retainParents(table, change);
             blockDependents(encodeUniqueValues(table, change.getStoredImage()), PendingCause.forUniqueValue(label));
         }
     }

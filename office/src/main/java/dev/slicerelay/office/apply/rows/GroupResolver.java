@@ -92,6 +92,7 @@ final class GroupResolver {
             checker.checkPendingParents(table, changes);
             dependencies.removeBlocked(changes);
         });
+        dependencies.retainParentsOfPendingRows(writer);
         updateGraph = new ChangeGraph(uniqueValues.streamEdges());
         dialect.getTransactions().deferForeignKeys();
         SQLException error;

@@ -117,6 +117,9 @@ public final class OrphanEvictor {
         Set<Integer> columns = new HashSet<>(table.getTable().keyColumns());
         table.getParentLinks()
                 .forEach(link -> link.lookup().matches().forEach(match -> columns.add(match.valueIndex())));
+        schema.getSchema().foreignKeys().stream()
+                .filter(key -> key.childTable() == table.getIndex())
+                .forEach(key -> columns.addAll(key.listInputColumns(table.getTable())));
         String outputs = SqlText.joinRange(
                 table.getTable().columns().size(),
                 ", ",

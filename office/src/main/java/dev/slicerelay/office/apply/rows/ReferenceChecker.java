@@ -76,6 +76,9 @@ final class ReferenceChecker {
      */
     void checkParentsExist(BoundTable table, List<ParentLink> links, List<Change> changes) throws SQLException {
         for (ParentLink link : links) {
+            if (link.allowsOrphans()) {
+                continue;
+            }
             List<List<Change>> groups = groupByParent(
                     table,
                     link,
@@ -106,6 +109,10 @@ final class ReferenceChecker {
     void checkChildren(BoundTable table, List<Change> changes, Timing timing) throws SQLException {
         // Local foreign keys come last in the list. They are checked first, because their result is definite.
         for (ChildLink link : table.getChildLinks().reversed()) {
+            // Such a child only sends the change to a group, in which GroupDependencies decides.
+            if (link.allowsOrphans() && timing != Timing.BEFORE_SINGLE_WRITE) {
+                continue;
+            }
             List<Change> releasing = Change.selectMatching(
                     changes,
                     change -> change.storedImage != null
@@ -115,6 +122,18 @@ final class ReferenceChecker {
                             && releasesValues(table, link, change));
             Lookup successorLookup = link.successorLookup();
             if (releasing.isEmpty()) {
+                continue;
+            }
+            Reference reference = link.reference();
+            if (reference != null
+                    && reference.foldsCase()
+                    && (pending.mayHaveChanges(reference.getForeignKey().childTable())
+                            || schema.getCycle(table.getIndex()) >= 0)) {
+                releasing.forEach(change -> change.pendingCause = PendingCause.forChild(
+                        schema.getTable(reference.getForeignKey().childTable())
+                                .getTable()
+                                .getDisplayName(),
+                        false));
                 continue;
             }
             RowBatch rows = table.createBatch(releasing, Change::getStoredImage);
@@ -135,7 +154,7 @@ final class ReferenceChecker {
         return change.isDelete() ? link.defersDelete() : link.defersUpdate();
     }
 
-    private static boolean releasesValues(BoundTable table, ChildLink link, Change change) {
+    static boolean releasesValues(BoundTable table, ChildLink link, Change change) {
         if (!change.isDelete() && link.successorLookup() == null) {
             return false;
         }
@@ -153,7 +172,9 @@ final class ReferenceChecker {
             ByteBuffer values = filter.test(change) && !change.isDelete()
                     ? extractValues(link.lookup(), reader.wrap(change.getImage()))
                     : null;
-            if (values != null) {
+            if (values != null
+                    && (!link.allowsOrphans()
+                            || requireNonNull(link.reference()).encodeChild(reader) != null)) {
                 groups.computeIfAbsent(values, key -> new ArrayList<>(1)).add(change);
             }
         }

@@ -1,4 +1,4 @@
-package dev.slicerelay.rules;
+package dev.slicerelay.model.condition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,7 +11,7 @@ final class LikePattern {
 
     private final int[] elements;
 
-    /** Compiles {@code pattern}, whose escape character is the backslash. */
+    /** Compiles {@code pattern}, whose escape character is the backslash, which does not end it. */
     LikePattern(String pattern) {
         IntStream.Builder builder = IntStream.builder();
         boolean escaped = false;
@@ -28,9 +28,7 @@ final class LikePattern {
                 }
             }
         }
-        if (escaped) {
-            throw new PredicateException("a LIKE pattern must not end with its escape character");
-        }
+
         elements = builder.build().toArray();
     }
 

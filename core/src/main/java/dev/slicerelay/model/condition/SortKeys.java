@@ -1,4 +1,4 @@
-package dev.slicerelay.rules;
+package dev.slicerelay.model.condition;
 
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
@@ -7,9 +7,6 @@ import dev.slicerelay.model.ValueKind;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -17,49 +14,38 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which PostgreSQL compares two operands, after its implicit casts.
+ * The sort keys that implement a {@link ValueOrder}.
  *
  * @param decoder converts an operand's non-NULL value to a sort key
  */
-record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparator) {
+record SortKeys<K>(BiFunction<BoundOperand, Row, K> decoder, Comparator<K> comparator) {
     private static final BigDecimal MICROS_PER_DAY = BigDecimal.valueOf(86_400_000_000L);
     /** Greater than any finite numeric, which has at most 131,072 integer digits. */
     private static final BigDecimal INFINITY = BigDecimal.ONE.scaleByPowerOfTen(200_000);
 
     private static final BigDecimal NOT_A_NUMBER = INFINITY.scaleByPowerOfTen(1);
-    private static final Set<ValueKind> LOCAL_DATE_KINDS = EnumSet.of(ValueKind.DATE, ValueKind.TIMESTAMP);
+
     private static final Pattern INTERVAL_FIELD = Pattern.compile("(-?)(\\d+)(?: (year|mon|day)|:(\\d+):([\\d.]+))");
 
-    /** Returns the order of two operands. If {@code equalityOnly}, only a zero result of the comparator is meaningful. */
-    static ValueOrder<?> forOperands(Operand left, Operand right, boolean equalityOnly) {
-        ValueKind kind = left.column().kind();
-        if (kind == ValueKind.INTEGER && right.column().kind() == kind) {
-            return createNaturalOrder(ValueOrder::decodeLong);
-        }
-        if (left.type().isExactNumber() && right.type().isExactNumber()) {
-            return createNaturalOrder(ValueOrder::decodeExactNumber);
-        }
-        if (left.type().isNumber() && right.type().isNumber()) {
+    static SortKeys<?> forOrder(ValueOrder order) {
+        return switch (order.kind()) {
+            case LONG -> createNaturalOrder(SortKeys::decodeLong);
+            case EXACT_NUMBER -> createNaturalOrder(SortKeys::decodeExactNumber);
             // Adding zero turns -0 into 0. Double.compare puts NaN last, as PostgreSQL does.
-            return createNaturalOrder((operand, row) -> decodeDouble(operand, row) + 0.0);
-        }
-        if (left.type().isString() && right.type().isString()) {
-            return createStringOrder(
-                    Set.copyOf(List.of(left.type().name(), right.type().name())));
-        }
-        if (left.type().equals(right.type())) {
-            return createSingleTypeOrder(left, equalityOnly);
-        }
-        if (LOCAL_DATE_KINDS.contains(kind)
-                && LOCAL_DATE_KINDS.contains(right.column().kind())) {
-            return createNaturalOrder(ValueOrder::decodeTimestamp);
-        }
-        throw new PredicateException("cannot compare " + left.getDescription() + " with " + right.getDescription()
-                + "; use operands of the same type");
+            case DOUBLE -> createNaturalOrder((operand, row) -> decodeDouble(operand, row) + 0.0);
+            case MONEY ->
+                createNaturalOrder((operand, row) ->
+                        new BigDecimal(MoneyText.formatNumeric(operand.column(), operand.formatValue(row))));
+            case BYTES -> createByteOrder(false);
+            case UNPADDED_BYTES -> createByteOrder(true);
+            case LOCAL_TIMESTAMP -> createNaturalOrder(SortKeys::decodeTimestamp);
+            case INTERVAL -> createNaturalOrder((operand, row) -> parseIntervalSeconds(operand.formatValue(row)));
+            case ENUM -> createNaturalOrder((operand, row) -> order.enumLabels().indexOf(operand.formatValue(row)));
+        };
     }
 
     /** Returns a function from a tested row to the operand's sort key, or to null for NULL. */
-    Function<Row, @Nullable K> bindOperand(Operand operand) {
+    Function<Row, @Nullable K> bindOperand(BoundOperand operand) {
         Function<Row, @Nullable K> getKey = row -> row.isNull(operand.index()) ? null : decoder.apply(operand, row);
         if (operand.constant() == null) {
             return getKey;
@@ -68,14 +54,12 @@ record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparat
         return _ -> key;
     }
 
-    private static <K extends Comparable<K>> ValueOrder<K> createNaturalOrder(BiFunction<Operand, Row, K> decoder) {
-        return new ValueOrder<>(decoder, Comparator.<K>naturalOrder());
+    private static <K extends Comparable<K>> SortKeys<K> createNaturalOrder(BiFunction<BoundOperand, Row, K> decoder) {
+        return new SortKeys<>(decoder, Comparator.<K>naturalOrder());
     }
 
-    /** Against character(n), varchar is cast to character(n), whereas text and name keep their trailing spaces. */
-    private static ValueOrder<byte[]> createStringOrder(Set<String> typeNames) {
-        boolean trimsBoth = typeNames.equals(Set.of("bpchar", "character varying"));
-        return new ValueOrder<>(
+    private static SortKeys<byte[]> createByteOrder(boolean trimsBoth) {
+        return new SortKeys<>(
                 (operand, row) -> {
                     byte[] text = row.getBytes(operand.index());
                     return trimsBoth || operand.column().kind() == ValueKind.PADDED_TEXT
@@ -85,36 +69,11 @@ record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparat
                 Arrays::compareUnsigned);
     }
 
-    private static ValueOrder<?> createSingleTypeOrder(Operand left, boolean equalityOnly) {
-        SourceType type = left.type();
-        if (type.getKind().isLong()) {
-            return createNaturalOrder(ValueOrder::decodeLong);
-        }
-        if (type.name().equals("money")) {
-            return createNaturalOrder((operand, row) ->
-                    new BigDecimal(MoneyText.formatNumeric(operand.column(), operand.formatValue(row))));
-        }
-        if (type.getKind() == ValueKind.BYTES
-                || type.name().equals("uuid")
-                || (equalityOnly && type.hasImageEquality())) {
-            return new ValueOrder<byte[]>((operand, row) -> row.getBytes(operand.index()), Arrays::compareUnsigned);
-        }
-        if (!type.enumLabels().isEmpty()) {
-            return createNaturalOrder((operand, row) -> type.enumLabels().indexOf(operand.formatValue(row)));
-        }
-        if (type.name().equals("interval")) {
-            return createNaturalOrder((operand, row) -> parseIntervalSeconds(operand.formatValue(row)));
-        }
-        throw new PredicateException(
-                "this comparison of " + left.getDescription()
-                        + " cannot be evaluated outside PostgreSQL; store its result in a generated column and test that column");
-    }
-
-    private static Long decodeLong(Operand operand, Row row) {
+    private static Long decodeLong(BoundOperand operand, Row row) {
         return row.getLong(operand.index());
     }
 
-    private static BigDecimal decodeExactNumber(Operand operand, Row row) {
+    private static BigDecimal decodeExactNumber(BoundOperand operand, Row row) {
         if (operand.column().kind().isLong()) {
             long value = row.getLong(operand.index());
             return operand.column().kind() == ValueKind.DECIMAL && value == Long.MIN_VALUE
@@ -130,7 +89,7 @@ record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparat
         };
     }
 
-    private static double decodeDouble(Operand operand, Row row) {
+    private static double decodeDouble(BoundOperand operand, Row row) {
         return switch (operand.column().kind()) {
             case REAL -> Float.intBitsToFloat((int) row.getLong(operand.index()));
             case DOUBLE -> Double.longBitsToDouble(row.getLong(operand.index()));
@@ -138,7 +97,7 @@ record ValueOrder<K>(BiFunction<Operand, Row, K> decoder, Comparator<K> comparat
         };
     }
 
-    private static BigDecimal decodeTimestamp(Operand operand, Row row) {
+    private static BigDecimal decodeTimestamp(BoundOperand operand, Row row) {
         long value = row.getLong(operand.index());
         if (value == Long.MIN_VALUE || value == Long.MAX_VALUE) {
             return value < 0 ? INFINITY.negate() : INFINITY;

@@ -1,0 +1,202 @@
+package dev.slicerelay.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.rules.RulesFile.ReferenceEntry;
+import dev.slicerelay.rules.SourceTable.Reference;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the entries under {@code references}. After init, a declared reference ends when one of its tables or columns is
+ * dropped, as a foreign key does.
+ */
+final class DeclaredReferences {
+    private final NameResolver resolver;
+    /** Entries with the same ends are one reference, which a row holds if it passes any of their predicates. */
+    private final Map<Reference, List<ReferenceEntry>> declarations = new LinkedHashMap<>();
+
+    private final Map<Reference, Integer> unfollowedLines = new HashMap<>();
+
+    DeclaredReferences(NameResolver resolver) {
+        this.resolver = resolver;
+    }
+
+    /** Resolves the entries of the tables whose ids pass {@code isApproved}. Offices can receive no other. */
+    void resolveEntries(List<ReferenceEntry> entries, LongPredicate isApproved, Refusals refusals) {
+        for (ReferenceEntry entry : entries.stream()
+                .sorted(Comparator.comparing(other -> !other.follows()))
+                .toList()) {
+            refusals.runStep(() -> resolver.resolveUnlessDropped(entry.table())
+                    .filter(child -> isApproved.test(child.id()))
+                    .ifPresent(child -> {
+                        requireBaseTable(child, entry);
+                        resolveColumns(entry.table(), entry.columns()).ifPresent(columnIds -> {
+                            if (entry.follows()) {
+                                declareReference(entry, child, columnIds);
+                            } else {
+                                unfollowKeys(entry, child, columnIds);
+                            }
+                        });
+                    }));
+        }
+    }
+
+    /** Returns {@code catalog} with the declared references, except those that equal a followed foreign key. */
+    Catalog extendCatalog(Catalog catalog) {
+        Map<Long, SourceTable> tables = new LinkedHashMap<>(catalog.tables());
+        for (Reference key : declarations.keySet()) {
+            SourceTable child = requireNonNull(tables.get(key.childId()));
+            if (child.references().stream().noneMatch(other -> isFollowed(other) && other.hasSameEnds(key))) {
+                tables.put(
+                        child.id(),
+                        child.withReferences(Stream.concat(child.references().stream(), Stream.of(key))
+                                .sorted(Reference.ORDER)
+                                .toList()));
+            }
+        }
+        return new Catalog(catalog.id(), tables);
+    }
+
+    boolean isFollowed(Reference key) {
+        return !unfollowedLines.containsKey(key);
+    }
+
+    /** Fails if {@code key}, which the rule on {@code ruleLine} needs, is not followed. */
+    void requireFollowed(Reference key, int ruleLine) {
+        Integer line = unfollowedLines.get(key);
+        if (line != null) {
+            throw new RulesException(
+                    line,
+                    "the " + key.formatDescription() + " must be followed, because the rule on line " + ruleLine
+                            + " needs it");
+        }
+    }
+
+    List<Reference> listDeclaredKeys() {
+        return List.copyOf(declarations.keySet());
+    }
+
+    /** Returns the entries that declare {@code key}. */
+    List<ReferenceEntry> getEntries(Reference key) {
+        return requireNonNull(declarations.get(key));
+    }
+
+    private void declareReference(ReferenceEntry entry, SourceTable child, List<Integer> columnIds) {
+        Name parentName = requireNonNull(entry.parent());
+        resolver.resolveUnlessDropped(parentName).ifPresent(parent -> {
+            requireBaseTable(parent, entry);
+            (entry.parentColumns().isEmpty()
+                            ? Optional.of(getDefaultKey(parent, entry))
+                            : resolveColumns(parentName, entry.parentColumns()))
+                    .ifPresent(parentColumnIds -> {
+                        requireMatchingKey(entry, parent, parentColumnIds);
+                        String name = entry.columns().stream()
+                                .map(Name::text)
+                                .collect(Collectors.joining(", ", "declared reference (", ")"));
+                        Reference key = new Reference(name, child.id(), columnIds, parent.id(), parentColumnIds, true);
+                        declarations
+                                .computeIfAbsent(
+                                        declarations.keySet().stream()
+                                                .filter(key::hasSameEnds)
+                                                .findFirst()
+                                                .orElse(key),
+                                        _ -> new ArrayList<>())
+                                .add(entry);
+                    });
+        });
+    }
+
+    private List<Integer> getDefaultKey(SourceTable parent, ReferenceEntry entry) {
+        return parent.getCandidateKeys().stream()
+                .findFirst()
+                .orElseThrow(() -> new RulesException(
+                        entry.line(),
+                        "table " + parent.getDisplayName()
+                                + " has no primary key; name a unique key under parent_columns"
+                                + resolver.getRerunHint()));
+    }
+
+    private void requireMatchingKey(ReferenceEntry entry, SourceTable parent, List<Integer> parentColumnIds) {
+        String description = parent.getColumnNames(parentColumnIds) + " of table " + parent.getDisplayName();
+        if (parentColumnIds.size() != entry.columns().size()) {
+            throw new RulesException(
+                    entry.line(),
+                    "the columns " + entry.columns().stream().map(Name::text).toList() + " and the parent columns "
+                            + description + " differ in number" + resolver.getRerunHint());
+        }
+        if (!parent.isUnique(parentColumnIds)) {
+            throw new RulesException(
+                    entry.line(),
+                    "the parent_columns " + description
+                            + " are not unique; name the columns of a primary key or of a unique index without WHERE"
+                            + resolver.getRerunHint());
+        }
+    }
+
+    /** A foreign key stays unfollowed when another column takes the name of its column. */
+    private void unfollowKeys(ReferenceEntry entry, SourceTable child, List<Integer> columnIds) {
+        Name parentName = entry.parent();
+        Predicate<Reference> matches = key ->
+                key.childId() == child.id() && Set.copyOf(key.childColumnIds()).equals(Set.copyOf(columnIds));
+        if (parentName != null) {
+            Optional<Long> parentId = resolver.resolveUnlessDropped(parentName).map(SourceTable::id);
+            matches = matches.and(key -> parentId.equals(Optional.of(key.parentId())));
+        }
+        Set<String> formerNames = resolver.findBinding(entry.table(), child)
+                .filter(_ -> resolver.followsBindings())
+                .map(Bindings.BoundTable::unfollowedKeyNames)
+                .orElse(Set.of());
+        List<Reference> keys = child.references().stream()
+                .filter(matches.or(key -> formerNames.contains(key.name())))
+                .toList();
+        if (child.references().stream().noneMatch(matches)) {
+            keys = Stream.concat(keys.stream(), declarations.keySet().stream().filter(matches))
+                    .toList();
+        }
+        if (keys.isEmpty() && parentName == null && !resolver.followsBindings()) {
+            Name columns = new Name(child.getColumnNames(columnIds).toString(), entry.line());
+            throw new RulesException(
+                    entry.line(),
+                    "table " + child.getDisplayName() + " has no foreign key on " + columns.text()
+                            + columns.suggestNearest(child.references().stream()
+                                    .map(key -> child.getColumnNames(key.childColumnIds())
+                                            .toString())));
+        }
+        for (Reference key : keys) {
+            unfollowedLines.putIfAbsent(key, entry.line());
+            resolver.getCurrentBinding(entry.table()).unfollowedKeyNames().add(key.name());
+        }
+    }
+
+    /** Returns the id of each of {@code names}, unless one has been dropped. */
+    private Optional<List<Integer>> resolveColumns(Name tableName, List<Name> names) {
+        List<Integer> columnIds = names.stream()
+                .flatMap(name -> resolver.resolveUnlessDropped(tableName, name).stream())
+                .map(SourceColumn::id)
+                .toList();
+        if (Set.copyOf(columnIds).size() < columnIds.size()) {
+            throw new RulesException(
+                    names.getFirst().line(),
+                    "the list " + names.stream().map(Name::text).toList() + " names a column twice");
+        }
+        return Optional.of(columnIds).filter(ids -> ids.size() == names.size());
+    }
+
+    private void requireBaseTable(SourceTable table, ReferenceEntry entry) {
+        if (table.isViewOrPartition()) {
+            throw new RulesException(
+                    entry.line(), "table " + table.getDisplayName() + " " + table.refusal() + resolver.getRerunHint());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.condition.BoundCondition;
+import dev.slicerelay.model.condition.Condition;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Compiles the {@code where} predicates of one rules file, and records the enum labels that they name. */
+final class WhereCompiler {
+    /** The SQLSTATE classes of invalid data, violated domain constraints, unknown schemas and syntax errors. */
+    private static final String INVALID_PREDICATE_STATES = "(22|23|3F|42)...";
+
+    private static final String UNDEFINED_OBJECT_STATE = "42704";
+
+    private final Connection connection;
+    private final NameResolver resolver;
+    private final Bindings previous;
+    private final Bindings current;
+
+    WhereCompiler(Connection connection, NameResolver resolver, Bindings previous, Bindings current) {
+        this.connection = connection;
+        this.resolver = resolver;
+        this.previous = previous;
+        this.current = current;
+    }
+
+    /** Returns {@code where} as the filter of a rule for a table with {@code columns}. */
+    static Rule.Filter createFilter(ForeignKey.Where where, List<Column> columns) {
+        BoundCondition bound = new BoundCondition(where.condition(), columns);
+        return new Rule.Filter(where.sql(), bound.computeSignature(), bound::createPredicate, bound.listTimeBounds());
+    }
+
+    static ForeignKey.Where createDisjunction(List<ForeignKey.Where> wheres) {
+
+        return new ForeignKey.Where(
+                wheres.stream().map(ForeignKey.Where::sql).collect(Collectors.joining(" OR ")),
+                new Condition.Or(
+                        wheres.stream().map(ForeignKey.Where::condition).toList()));
+    }
+
+    /** Compiles a predicate on {@code table}. The transaction stays usable after a {@link RulesException}. */
+    ForeignKey.Where compileWhere(SourceTable table, RulesFile.Where where, Function<Name, SourceColumn> resolveColumn)
+            throws SQLException {
+        String context = "in the where predicate of table " + table.getDisplayName() + ": ";
+        Savepoint savepoint = connection.getAutoCommit() ? null : connection.setSavepoint();
+        try {
+            ForeignKey.Where compiled = compilePredicate(table, where, resolveColumn);
+            if (savepoint != null) {
+                connection.releaseSavepoint(savepoint);
+            }
+            return compiled;
+        } catch (PredicateException e) {
+            throw new RulesException(where.line(), context + e.getMessage() + resolver.getRerunHint(), e);
+        } catch (PSQLException e) {
+            ServerErrorMessage error = e.getServerErrorMessage();
+            if (error == null || !String.valueOf(error.getSQLState()).matches(INVALID_PREDICATE_STATES)) {
+                throw e;
+            }
+            if (savepoint != null) {
+                connection.rollback(savepoint);
+            }
+            String hint = UNDEFINED_OBJECT_STATE.equals(error.getSQLState())
+                    ? "; qualify a user-defined type with its schema"
+                    : "";
+            throw new RulesException(where.line(), context + error.getMessage() + hint + resolver.getRerunHint(), e);
+        }
+    }
+
+    private ForeignKey.Where compilePredicate(
+            SourceTable table, RulesFile.Where where, Function<Name, SourceColumn> resolveColumn) throws SQLException {
+        List<BoundLabel> labels =
+                resolver.followsBindings() ? previous.labels().getOrDefault(where.index(), List.of()) : List.of();
+        PredicateParser parser = new PredicateParser(
+                BoundLabel.renameLabels(connection, where.sql(), labels, previous.catalogId() != current.catalogId()),
+                name -> new Expression.ColumnReference(resolveColumn.apply(new Name(name, where.line()))));
+        PredicateCompiler compiler = new PredicateCompiler(connection);
+        Condition condition = compiler.compileCondition(parser.parsePredicate());
+        current.labels().put(where.index(), compiler.getLabels());
+        if (!resolver.followsBindings()) {
+            // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
+            String probe = "SELECT FROM " + table.getSqlName() + " WHERE " + parser.formatSql() + " LIMIT 0";
+            // The lock ends in the same round trip, so that a paused client cannot block DDL.
+            Sql.executeScript(
+                    connection,
+                    connection.getAutoCommit()
+                            ? probe
+                            : "SAVEPOINT probe;" + probe + "; ROLLBACK TO probe; RELEASE probe");
+        }
+        return new ForeignKey.Where(parser.formatSql(), condition);
+    }
+}
