@@ -92,7 +92,7 @@ public record OfficeStatus(
                 report.expectedRowCount(),
                 report.repairedRowCount(),
                 report.error(),
-                pause.describePause(),
+                row.hasToken() ? pause.describePause() : "",
                 NodeWarnings.listWarnings(row));
     }
 

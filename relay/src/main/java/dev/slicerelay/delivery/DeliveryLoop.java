@@ -239,6 +239,8 @@ final class DeliveryLoop {
         }
         if (gate.isPaused()) {
             wasPaused = true;
+            // A session that is still connecting is not published.
+            phase = Phase.CATCHING_UP;
             auditor.failQueuedRequests("is paused");
             return;
         }

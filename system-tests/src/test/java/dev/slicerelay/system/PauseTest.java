@@ -64,6 +64,11 @@ final class PauseTest {
         Polling.waitUntil(
                 "the rotation", ClusterFixture.TIMEOUT, () -> !token.equals(FileTrees.readText(first.getTokenFile())));
         fixture.awaitExactSlices(List.of(second));
+        Polling.waitUntil(
+                "status shows the paused office as connected",
+                ClusterFixture.TIMEOUT,
+                () -> readPausedOffices().findValuesAsText("connected").contains("true"));
+        assertThat(cluster.runHelperCommand("wait").stdout()).contains("Paused offices: 1");
         assertThat(readNames(first, "customer")).containsExactly("Ada", "Ben", "Gus");
         assertThat(first.getDatabase().queryLong("SELECT count(amount) FROM price"))
                 .isZero();
