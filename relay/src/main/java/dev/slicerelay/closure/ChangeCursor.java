@@ -55,7 +55,12 @@ public final class ChangeCursor {
         return packedRow;
     }
 
+    /** Returns the index of the entry's table in the definition of its batch. */
     public int getTable() {
+        return changes.getTableIndex(getTableId());
+    }
+
+    public int getTableId() {
         return (int) (packedRow >>> 32);
     }
 

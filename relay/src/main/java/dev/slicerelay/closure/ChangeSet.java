@@ -2,11 +2,14 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SpillArray;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * The net effect of one batch: an entry for each row whose version or office set changed, ordered by table and row id.
+ * The net effect of one batch: an entry for each row whose version or office set changed, ordered by {@link Slices#getTableId
+ * table id} and row id.
  * Immutable and thread-safe. An absent row has the address {@link RowImages#ABSENT}, and a row with unchanged values has
  * equal addresses.
  *
@@ -20,7 +23,8 @@ import java.util.BitSet;
  */
 public final class ChangeSet {
     public static final int BLOCK_SIZE = Long.SIZE;
-    public static final ChangeSet EMPTY = new ChangeSet(SpillArray.EMPTY, new long[0], 0, 0, 0, new int[0]);
+    public static final ChangeSet EMPTY =
+            new ChangeSet(SpillArray.EMPTY, new long[0], 0, 0, 0, new int[0], Int2IntMaps.EMPTY_MAP);
 
     /** A block's descriptor starts with the offset of the slot map of each {@link Side}. */
     static final int FIELDS_OFFSET = 2;
@@ -44,6 +48,7 @@ public final class ChangeSet {
     private final int slotLimit;
     private final long entryCountsOffset;
     private final int[] toggledSlots;
+    private final Int2IntMap tableIndexesById;
 
     /** The state before or after the batch. */
     public enum Side {
@@ -64,18 +69,25 @@ public final class ChangeSet {
     }
 
     ChangeSet(
-            SpillArray words, long[] descriptors, int size, int slotLimit, long entryCountsOffset, int[] toggledSlots) {
+            SpillArray words,
+            long[] descriptors,
+            int size,
+            int slotLimit,
+            long entryCountsOffset,
+            int[] toggledSlots,
+            Int2IntMap tableIndexesById) {
         this.words = words;
         this.descriptors = descriptors;
         this.size = size;
         this.slotLimit = slotLimit;
         this.entryCountsOffset = entryCountsOffset;
         this.toggledSlots = toggledSlots;
+        this.tableIndexesById = tableIndexesById;
     }
 
     /** Returns a number that has the order of entries. */
-    public static long packRow(int table, int row) {
-        return ((long) table << 32) | row;
+    public static long packRow(int tableId, int row) {
+        return ((long) tableId << 32) | row;
     }
 
     public int size() {
@@ -100,7 +112,16 @@ public final class ChangeSet {
         return readField(entry, ROW_FIELD);
     }
 
+    /** Returns the index of the entry's table in the definition of this batch. */
     public int getTable(int entry) {
+        return getTableIndex(getTableId(entry));
+    }
+
+    int getTableIndex(int tableId) {
+        return tableIndexesById.get(tableId);
+    }
+
+    public int getTableId(int entry) {
         return (int) (getPackedRow(entry) >>> 32);
     }
 

@@ -4,8 +4,11 @@ import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
 import dev.slicerelay.store.Worker;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Turns the {@link TableChanges} of one batch into its {@link ChangeSet}, on several threads if they are large. */
@@ -32,10 +35,17 @@ final class ChangeSetBuilder {
 
     /** Returns the net changes, and clears those of the tables. */
     ChangeSet buildChangeSet(int[] toggledSlots) {
-        List<TableGraph> touched =
-                tables.stream().filter(table -> table.changes.size() > 0).toList();
+        List<TableGraph> touched = new ArrayList<>();
+        Int2IntOpenHashMap tableIndexesById = new Int2IntOpenHashMap(0);
+        for (int table = 0; table < tables.size(); table++) {
+            if (tables.get(table).changes.size() > 0) {
+                touched.add(tables.get(table));
+                tableIndexesById.put(tables.get(table).getId(), table);
+            }
+        }
+        touched.sort(Comparator.comparingInt(TableGraph::getId));
         try (SpillArray order = storage.createSpillArray()) {
-            touched.forEach(table -> appendOrder(table, order));
+            touched.forEach(table -> appendOrder(tableIndexesById.get(table.getId()), order));
             int size = (int) order.size();
             long[] descriptors = new long[Math.ceilDiv(size, ChangeSet.BLOCK_SIZE) * ChangeSet.DESCRIPTOR_LENGTH];
             storage.getWorkers()
@@ -46,34 +56,38 @@ final class ChangeSetBuilder {
             touched.forEach(table -> table.changes.clear());
             LongArrayList counts = new LongArrayList();
             ChangeBlockWriter.writeSlotMap(entryCounts, slotLimit, counts);
-            return new ChangeSet(words, descriptors, size, slotLimit, words.addAll(counts), toggledSlots);
+            return new ChangeSet(
+                    words, descriptors, size, slotLimit, words.addAll(counts), toggledSlots, tableIndexesById);
         }
     }
 
     /** Appends the table and the index of each net change by row id. A row's rank among the changed rows replaces a sort. */
-    private void appendOrder(TableGraph table, SpillArray order) {
+    private void appendOrder(int tableIndex, SpillArray order) {
+        TableGraph table = tables.get(tableIndex);
         TableChanges changes = table.changes;
         storage.getWorkers()
                 .processRanges(
-                        changes.size(), ENTRIES_PER_TASK, (_, start, end) -> removeUnchangedRows(table, start, end));
+                        changes.size(),
+                        ENTRIES_PER_TASK,
+                        (worker, start, end) -> removeUnchangedRows(table, start, end, worker));
         order.growTo(changes.rows.assignRanks((int) order.size()));
         storage.getWorkers().processRanges(changes.size(), ENTRIES_PER_TASK, (_, start, end) -> {
             for (int index = start; index < end; index++) {
                 int row = changes.getRow(index);
                 if (changes.rows.contains(row)) {
-                    order.set(changes.rows.getRank(row), ChangeSet.packRow(table.tableIndex, index));
+                    order.set(changes.rows.getRank(row), ChangeSet.packRow(tableIndex, index));
                 }
             }
         });
     }
 
-    private static void removeUnchangedRows(TableGraph table, int start, int end) {
+    private static void removeUnchangedRows(TableGraph table, int start, int end, Worker worker) {
         TableChanges changes = table.changes;
         IntArrayList unchangedRows = new IntArrayList();
         for (int index = start; index < end; index++) {
             int row = changes.getRow(index);
-            if (changes.getOldSet(index) == table.getSliceLayer().getSet(row)
-                    && changes.getOldAddress(index) == table.index.getAddress(row)) {
+            if (changes.getOldAddress(index) == table.index.getAddress(row)
+                    && worker.union().hasEqualMembers(changes.getOldSet(index), table.rows.getSet(row))) {
                 unchangedRows.add(row);
             }
         }
@@ -101,10 +115,10 @@ final class ChangeSetBuilder {
         int index = (int) tableAndIndex;
         int row = table.changes.getRow(index);
         writer.addEntry(
-                ChangeSet.packRow(table.tableIndex, row),
+                ChangeSet.packRow(table.getId(), row),
                 table.changes.getOldAddress(index),
                 table.index.getAddress(row),
                 table.changes.getOldSet(index),
-                table.getSliceLayer().getSet(row));
+                table.rows.getSet(row));
     }
 }

@@ -6,10 +6,11 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.ChildLists;
 import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.Region;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The references of one foreign key: the value id of each child row and, only if a {@code child_of} rule follows the
  * key, a list of each value's children.
  */
-final class Edge {
+final class Edge extends GraphNode {
     private static final int SCANNED_ROW_COUNT = 4096;
 
     /** A reference to a key that has no value id yet. */
@@ -30,6 +31,9 @@ final class Edge {
 
     /** A changed reference that the parent's table does not reflect yet. */
     private record Move(int child, int oldValue, int newValue) {}
+
+    /** The table of the children. */
+    final TableGraph table;
 
     final KeyDomain domain;
     ForeignKey foreignKey;
@@ -43,6 +47,7 @@ final class Edge {
     private final PagedArray values;
 
     private final ChildLists children;
+    private final boolean hasChildLists;
 
     private final List<Flow.ToChildren> childFlows = new ArrayList<>();
     private final List<Flow.ToParent> parentFlows = new ArrayList<>();
@@ -51,20 +56,46 @@ final class Edge {
     private final List<UnresolvedLink> unresolvedLinks = new ArrayList<>();
     private final List<Move> moves = new ArrayList<>();
 
-    Edge(Schema schema, ForeignKey foreignKey, KeyDomain domain, PagedMemory memory) {
-        this.schema = schema;
-        this.foreignKey = foreignKey;
+    /** Creates the edge of the foreign key with the index {@code key} in {@code definition}. */
+    Edge(Region region, TableGraph table, KeyDomain domain, boolean hasChildLists, Definition definition, int key) {
+        super(region);
+        this.table = table;
         this.domain = domain;
-        encoder = createEncoder();
-        values = memory.createArray();
-        children = new ChildLists(memory, domain.index());
+        this.hasChildLists = hasChildLists;
+        values = region.getMemory().createArray();
+        children = new ChildLists(region.getMemory());
+        bindForeignKey(definition, key);
+        table.edges.add(this);
+        domain.index().addUseMarker(children.getUseMarker());
+        if (domain instanceof UniqueKeyDomain uniqueKey) {
+            uniqueKey.edges.add(this);
+        }
     }
 
-    /** Switches to another version of the foreign key, with the same column types. */
-    void bindForeignKey(Schema nextSchema, ForeignKey nextKey) {
-        schema = nextSchema;
-        foreignKey = nextKey;
+    @Override
+    int getRowLimit() {
+        return table.getRowLimit();
+    }
+
+    @Override
+    void disconnectInputs() {
+        table.edges.remove(this);
+        domain.index().removeUseMarker(children.getUseMarker());
+        if (domain instanceof UniqueKeyDomain uniqueKey) {
+            uniqueKey.edges.remove(this);
+        }
+    }
+
+    /** Switches to another definition's version of the foreign key, which has the same references. */
+    void bindForeignKey(Definition definition, int key) {
+        schema = definition.schema();
+        foreignKey = schema.foreignKeys().get(key);
         encoder = createEncoder();
+    }
+
+    /** Returns the key that a child references, or null. {@code columns} are null for an absent child. */
+    byte @Nullable [] encodeReference(ReferenceKey threadEncoder, @Nullable Row columns) {
+        return columns == null ? null : threadEncoder.encodeChild(columns);
     }
 
     ReferenceKey createEncoder() {
@@ -77,7 +108,11 @@ final class Edge {
 
     void addFlow(Flow.ToParent flow) {
         parentFlows.add(flow);
-        domain.index().addUseMarker(flow.handles());
+    }
+
+    void removeFlow(Flow flow) {
+        childFlows.remove(flow);
+        parentFlows.remove(flow);
     }
 
     int getValue(int child) {
@@ -115,7 +150,7 @@ final class Edge {
     /** Queues the link that the child's {@code columns} describe, which are null if it was deleted. */
     void updateRow(int child, @Nullable Row columns) {
         queuedChildren.add(child);
-        queuedKeys.add(columns == null ? null : encoder.encodeChild(columns));
+        queuedKeys.add(encodeReference(encoder, columns));
     }
 
     /** Applies the queued links, at most {@link Prefetcher#GROUP_SIZE}, to the child's table. It only reads the parent's. */
@@ -124,7 +159,7 @@ final class Edge {
             return;
         }
         int[] valueIds = domain.index().findIds(queuedKeys);
-        if (!childFlows.isEmpty()) {
+        if (hasChildLists) {
             children.followFirstChildren(prefetcher.startAt(valueIds, 0, valueIds.length));
         }
         for (int index = 0; index < valueIds.length; index++) {
@@ -168,10 +203,10 @@ final class Edge {
         if (oldValue == newValue) {
             return;
         }
-        if (!childFlows.isEmpty() && oldValue != NOT_FOUND) {
+        if (hasChildLists && oldValue != NOT_FOUND) {
             children.removeChild(oldValue, child);
         }
-        if (!childFlows.isEmpty() && newValue != NOT_FOUND) {
+        if (hasChildLists && newValue != NOT_FOUND) {
             children.addChild(newValue, child);
         }
         setValue(child, newValue);
@@ -179,12 +214,6 @@ final class Edge {
             flow.target().invalidateRow(child, true);
         }
         moves.add(new Move(child, oldValue, newValue));
-    }
-
-    /** Returns the id of the referenced value, which is created if necessary, or {@link Slices#NOT_FOUND}. */
-    int resolveValue(Row columns) {
-        byte[] key = encoder.encodeChild(columns);
-        return key == null ? NOT_FOUND : domain.index().findOrAddId(key);
     }
 
     /** Allows concurrent {@link #setValue} calls for distinct rows below {@code rowLimit}. */
@@ -218,11 +247,11 @@ final class Edge {
         }
     }
 
-    /** Builds the lists of children, in ascending order, after a load has set all values. */
-    void linkAllChildren(int rowLimit) {
-        if (!childFlows.isEmpty()) {
-            children.reserveChildren(rowLimit);
-            for (int child = rowLimit - 1; child >= 0; child--) {
+    /** Adds the rows in [fromRow, toRow) to the lists of children, in ascending order, after {@link #setValue}. */
+    void listChildren(int fromRow, int toRow) {
+        if (hasChildLists) {
+            children.reserveChildren(toRow);
+            for (int child = toRow - 1; child >= fromRow; child--) {
                 int value = getValue(child);
                 if (value != NOT_FOUND) {
                     children.addChild(value, child);

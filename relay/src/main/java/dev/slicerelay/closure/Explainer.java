@@ -6,7 +6,6 @@ import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.RowImages;
@@ -32,28 +31,29 @@ final class Explainer {
     private record Step(
             Node node, @Nullable Flow flow, @Nullable Step dependent) {}
 
-    private final Definition definition;
+    private final DefinitionGraph graph;
     private final OfficeSets sets;
     private final int slot;
 
     private final ChildFinder childFinder;
 
-    private Explainer(Slices slices, int slot, ChildFinder childFinder) {
-        definition = slices.getDefinition();
-        sets = slices.getSets();
+    private Explainer(DefinitionGraph graph, OfficeSets sets, int slot, ChildFinder childFinder) {
+        this.graph = graph;
+        this.sets = sets;
         this.slot = slot;
         this.childFinder = childFinder;
     }
 
     /** Explains a row at one horizon. The search restarts after each scan, because batches commit meanwhile. */
-    static RowExplanation explainRow(Slices slices, int slot, Supplier<TableGraph> table, byte[] key, Lock readLock) {
+    static RowExplanation explainRow(
+            Supplier<DefinitionGraph> graph, OfficeSets sets, int slot, int table, byte[] key, Lock readLock) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            ChildFinder childFinder = new ChildFinder(slices.getSets(), slot);
+            ChildFinder childFinder = new ChildFinder(sets, slot);
             do {
                 readLock.lock();
                 try {
                     RowExplanation explanation =
-                            new Explainer(slices, slot, childFinder).tryExplainRow(table.get(), key);
+                            new Explainer(graph.get(), sets, slot, childFinder).tryExplainRow(table, key);
                     if (explanation != null) {
                         return explanation;
                     }
@@ -67,15 +67,17 @@ final class Explainer {
     }
 
     /** Returns null if the results of {@link #childFinder} are missing or stale. */
-    private @Nullable RowExplanation tryExplainRow(TableGraph table, byte[] key) {
+    private @Nullable RowExplanation tryExplainRow(int tableIndex, byte[] key) {
+        TableGraph table = graph.tables().get(tableIndex);
         int row = table.index.findId(key);
         if (!hasRow(table, row)) {
             return new RowExplanation(
                     false, List.of(formatKey(table.rows.table, key) + " does not exist at the source"));
         }
-        Node node = new Node(table.getSliceLayer(), row);
+        Node node = new Node(graph.sliceLayers().get(tableIndex), row);
         if (!hasOffice(node)) {
-            return new RowExplanation(false, listFailures(table, row));
+            return new RowExplanation(
+                    false, listFailures(new Node(graph.selectedLayers().get(tableIndex), row)));
         }
         List<String> chain = findChain(node);
         return chain == null ? null : new RowExplanation(true, chain);
@@ -94,7 +96,7 @@ final class Explainer {
                 }
             }
             for (Flow flow : node.layer().inputs) {
-                boolean isInternal = flow.source().hasInternalOutput(flow);
+                boolean isInternal = flow.source().isInSameStage(flow.target());
                 IntStream sourceRows = flow instanceof Flow.ToParent toParent
                         ? childFinder.findChildren(toParent, node.row())
                         : IntStream.of(
@@ -145,9 +147,8 @@ final class Explainer {
     }
 
     /** Lists why each rule fails for the row, and for the unselected parents that its {@code child_of} rules lead to. */
-    private List<String> listFailures(TableGraph table, int row) {
+    private List<String> listFailures(Node start) {
         List<String> lines = new ArrayList<>();
-        Node start = new Node(table.selectedLayer, row);
         Set<Node> visited = new HashSet<>();
         Deque<Node> pending = new ArrayDeque<>(List.of(start));
         while (!pending.isEmpty() && lines.size() < MAX_LINES) {
@@ -224,7 +225,7 @@ final class Explainer {
     }
 
     private String getColumnName(Rule rule, Rule.OfficeColumn selector) {
-        return definition
+        return graph.definition()
                 .schema()
                 .getTable(rule.table())
                 .columns()

@@ -72,15 +72,19 @@ sealed interface Flow {
         }
     }
 
-    /**
-     * A {@code parent_of} rule or, without a mask, a reference.
-     *
-     * @param handles for each value id, the multiset of its children's sets. Empty sets count too, so a value is in use
-     *     exactly while its handle is not 0. References to one key share the array.
-     */
+    /** A {@code parent_of} rule or, without a mask, a reference. References to one key share their {@code childSets}. */
     record ToParent(
-            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, PagedArray handles, SetMultisets multisets)
+            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, ChildSets childSets, SetMultisets multisets)
             implements Flow {
+        PagedArray handles() {
+            return childSets.handles;
+        }
+
+        /** Returns the value id whose multiset has the set of {@code child}, or {@link Slices#NOT_FOUND}. */
+        int findCountedValue(int child) {
+            return childSets.coversRow(child) ? edge.getValue(child) : NOT_FOUND;
+        }
+
         /** Returns the value id through which a row of the target receives sets, or {@link Slices#NOT_FOUND}. */
         int findValue(int row) {
             return mask != null && mask.getSet(row) == EMPTY ? NOT_FOUND : edge.domain.getValue(row);
@@ -90,13 +94,13 @@ sealed interface Flow {
         public void addInput(int row, Worker worker) {
             int value = findValue(row);
             if (value != NOT_FOUND) {
-                worker.multisets().addUnion(handles.getInt(value), worker.union());
+                worker.multisets().addUnion(handles().getInt(value), worker.union());
             }
         }
 
         @Override
         public void propagateChange(int row, int oldSet, int newSet) {
-            replaceSet(edge.getValue(row), oldSet, newSet);
+            replaceSet(findCountedValue(row), oldSet, newSet);
         }
 
         @Override
@@ -105,10 +109,13 @@ sealed interface Flow {
         }
 
         void prefetchMultisets(Prefetcher valueIds) {
-            multisets.prefetchMultisets(valueIds.followValues(handles));
+            multisets.prefetchMultisets(valueIds.followValues(handles()));
         }
 
         void moveChild(int child, int oldValue, int newValue) {
+            if (!childSets.coversRow(child)) {
+                return;
+            }
             int set = source.getSet(child);
             replaceSet(oldValue, set, SetMultisets.NO_SET);
             replaceSet(newValue, SetMultisets.NO_SET, set);
@@ -123,15 +130,15 @@ sealed interface Flow {
 
         /** Returns the effect of {@link #updateMultiset}. In a cycle, a sibling may have an office only through this child. */
         SetMultisets.Effect computeEffect(SetMultisets updater, int value, int oldSet, int newSet) {
-            return updater.computeEffect(target.isCyclic() ? 0 : handles.getInt(value), oldSet, newSet);
+            return updater.computeEffect(target.isCyclic() ? 0 : handles().getInt(value), oldSet, newSet);
         }
 
         /** Several threads may replace existing elements for distinct values, each through its own {@code updater}. */
         void updateMultiset(SetMultisets updater, int value, int oldSet, int newSet) {
-            int oldHandle = handles.getInt(value);
+            int oldHandle = handles().getInt(value);
             int newHandle = updater.replaceSet(oldHandle, oldSet, newSet);
             if (newHandle != oldHandle) {
-                handles.setInt(value, newHandle);
+                handles().setInt(value, newHandle);
             }
         }
 

@@ -1,238 +1,254 @@
 package dev.slicerelay.closure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.closure.GraphPlan.LayerKey;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.Deque;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives from a definition the layers, edges and flows that it needs, and orders the layers in stages. It is
- * deterministic, because a checkpoint identifies arrays by their creation order.
+ * Finds or creates the nodes of a definition's {@link GraphPlan}, and connects the new ones.
+ *
+ * <p>A node's name is a hash of everything that determines its content: the stored tables and the columns that it reads, its
+ * predicate, and the names of its inputs. The layers of a cycle are hashed together. Two definitions therefore share exactly
+ * the nodes that their difference cannot affect, whatever the order and the names of their tables, columns and rules.
  */
 final class GraphBuilder {
-    /** A planned flow. It is created once it is known whether it lies on a cycle. */
-    private record Dependency(Layer source, Layer target, Consumer<Boolean> connector) {}
-
-    private record DomainKey(int table, Set<Integer> columns) {}
-
-    private record MultisetKey(KeyIndex values, boolean isInternal) {}
-
+    private final Definition definition;
     private final Schema schema;
-    private final Storage storage;
-    private final PagedMemory memory;
-    private final OfficeDirectory offices;
+    private final GraphPlan plan;
     private final List<TableGraph> tables;
-    private final BitSet universalTables = new BitSet();
-    private final List<Rule> canonicalRules;
-    private final List<Rule> rules;
-    private final Map<Integer, RuleMask> masks = new HashMap<>();
-    private final List<Dependency> dependencies = new ArrayList<>();
-    private final Map<Integer, Edge> edges = new HashMap<>();
-    private final Map<DomainKey, KeyDomain.Secondary> domains = new HashMap<>();
-    private final Map<MultisetKey, PagedArray> referenceMultisets = new HashMap<>();
+    private final Storage storage;
+    private final OfficeDirectory offices;
+    private final Map<String, GraphNode> nodesByName;
+    private final Set<GraphNode> usedNodes = new HashSet<>();
+    private final List<Runnable> bindings = new ArrayList<>();
+    private final Map<LayerKey, String> layerNames = new HashMap<>();
 
-    GraphBuilder(Definition definition, Storage storage, OfficeDirectory offices, List<TableGraph> tables) {
+    /** New nodes are added to {@code nodesByName}, each layer after the layers of earlier stages. */
+    GraphBuilder(
+            Definition definition,
+            List<TableGraph> tables,
+            Storage storage,
+            OfficeDirectory offices,
+            Map<String, GraphNode> nodesByName) {
+        this.definition = definition;
+        this.tables = tables;
         this.storage = storage;
         this.offices = offices;
-        this.tables = tables;
+        this.nodesByName = nodesByName;
         schema = definition.schema();
-        memory = storage.getMemory();
-        definition.rules().stream()
-                .filter(GraphBuilder::isUniversal)
-                .forEach(rule -> universalTables.set(rule.table()));
-        canonicalRules = definition.listCanonicalRules();
-        rules = canonicalRules.stream()
-                .filter(rule -> isUniversal(rule) || !universalTables.get(rule.table()))
-                .toList();
+        plan = new GraphPlan(definition);
     }
 
-    /** Returns whether the rule selects every row for every office, so that nothing else can add to its table. */
-    private static boolean isUniversal(Rule rule) {
-        return rule.selector() instanceof Rule.AllOffices && rule.filter() == null;
-    }
-
-    /** Connects the tables and returns the stages in topological order. */
-    List<Stage> buildStages() {
-        rules.forEach(this::planRule);
-        planReferences();
-        Map<Layer, Set<Layer>> ancestors = new LinkedHashMap<>();
-        Map<Layer, List<Dependency>> byTarget =
-                dependencies.stream().collect(Collectors.groupingBy(Dependency::target));
-        for (TableGraph table : tables) {
-            for (Layer layer : List.of(table.selectedLayer, table.getSliceLayer())) {
-                ancestors.put(layer, findAncestors(layer, byTarget));
-            }
+    DefinitionGraph buildGraph() {
+        plan.listStages().forEach(this::openStage);
+        List<Layer> selectedLayers = new ArrayList<>();
+        List<Layer> sliceLayers = new ArrayList<>();
+        for (int table = 0; table < tables.size(); table++) {
+            selectedLayers.add(getLayer(new LayerKey(table, false)));
+            sliceLayers.add(getLayer(plan.getSliceLayer(table)));
         }
-        for (Dependency dependency : dependencies) {
-            dependency
-                    .connector()
-                    .accept(requireNonNull(ancestors.get(dependency.source())).contains(dependency.target()));
-        }
-        // The layers of one component have equal ancestors, and a later component has strictly more.
-        Map<Set<Layer>, List<Layer>> components = new LinkedHashMap<>();
-        ancestors.forEach((layer, key) ->
-                components.computeIfAbsent(key, _ -> new ArrayList<>()).add(layer));
-        return components.entrySet().stream()
-                .sorted(Comparator.comparingInt(component -> component.getKey().size()))
-                .map(component -> new Stage(component.getValue()))
-                .toList();
+        return new DefinitionGraph(definition, tables, selectedLayers, sliceLayers, usedNodes, bindings);
     }
 
-    /** Returns the bindings of what {@link #buildStages} has created. */
-    GraphBindings getBindings() {
-        return new GraphBindings(tables, offices, edges, masks);
-    }
-
-    /** Returns {@code layer} and all layers that it depends on. */
-    private static Set<Layer> findAncestors(Layer layer, Map<Layer, List<Dependency>> byTarget) {
-        Set<Layer> visited = new HashSet<>();
-        Deque<Layer> pending = new ArrayDeque<>(List.of(layer));
-        while (!pending.isEmpty()) {
-            Layer next = pending.remove();
-            if (visited.add(next)) {
-                byTarget.getOrDefault(next, List.of()).forEach(dependency -> pending.add(dependency.source()));
-            }
+    private void openStage(List<LayerKey> keys) {
+        String stageName = computeName(
+                "stage", keys.stream().map(this::describeLayer).sorted().toList());
+        keys.forEach(key -> layerNames.put(key, computeName("layer", stageName, identifyLayer(key))));
+        Stage stage = new Stage(new ArrayList<>());
+        for (LayerKey key : keys) {
+            openNode(
+                    Layer.class,
+                    Region.Kind.SETS,
+                    identifyLayer(key),
+                    region -> new Layer(region, tables.get(key.table()), stage, storage));
         }
-        return visited;
-    }
-
-    private void planRule(Rule rule) {
-        TableGraph table = tables.get(rule.table());
-        Layer target = table.selectedLayer;
-        RuleMask mask = new RuleMask(rule, table.rows.table, offices, memory);
-        masks.put(canonicalRules.indexOf(rule), mask);
-        if (!mask.isConstant()) {
-            table.masks.add(mask);
-        }
-        switch (rule.selector()) {
-            case Rule.AllOffices _, Rule.OfficeColumn _ -> target.seeds.add(mask);
-            case Rule.ChildOf selector -> {
-                Edge edge = getEdge(selector.foreignKey());
-                Layer source = tables.get(edge.foreignKey.parentTable()).selectedLayer;
-                edge.addFlow(planFlow(new Flow.ToChildren(source, target, edge, mask)));
-            }
-            case Rule.ParentOf selector -> {
-                Edge edge = getEdge(selector.foreignKey());
-                Layer source = tables.get(edge.foreignKey.childTable()).selectedLayer;
-                edge.addFlow(planFlow(new Flow.ToParent(
-                        source,
-                        target,
-                        edge,
-                        mask,
-                        memory.createArray(),
-                        storage.getWorkers().getWriter().multisets())));
+        for (LayerKey key : keys) {
+            // The inputs of an existing stage are connected, and are opened only to be retained and bound.
+            List<Runnable> connectors = key.isSlice() ? openReferences(key) : openRules(key);
+            if (!stage.layers().isEmpty()) {
+                connectors.forEach(Runnable::run);
             }
         }
     }
 
-    private <T extends Flow> T planFlow(T flow) {
-        dependencies.add(new Dependency(
-                flow.source(), flow.target(), isInternal -> flow.target().addInput(flow, isInternal, false)));
-        return flow;
-    }
-
-    private void planReferences() {
-        // A new slice layer can make the table's own foreign keys significant, so this iterates to a fixed point.
-        boolean hasNewLayer = true;
-        while (hasNewLayer) {
-            hasNewLayer = false;
-            for (int key = 0; key < schema.foreignKeys().size(); key++) {
-                TableGraph parent = tables.get(schema.foreignKeys().get(key).parentTable());
-                if (!parent.hasSliceLayer() && canAddOffices(key)) {
-                    parent.createSliceLayer();
-                    planFlow(new Flow.ToSlice(parent.selectedLayer, parent.getSliceLayer()));
-                    hasNewLayer = true;
-                }
-            }
+    private List<Runnable> openRules(LayerKey key) {
+        Layer target = getLayer(key);
+        List<Runnable> connectors = new ArrayList<>();
+        for (Rule rule : plan.listRules(key.table())) {
+            RuleMask mask = openMask(rule);
+            Flow flow = switch (rule.selector()) {
+                case Rule.AllOffices _, Rule.OfficeColumn _ -> null;
+                case Rule.ChildOf(int foreignKey) ->
+                    new Flow.ToChildren(
+                            getLayer(requireNonNull(plan.findSource(rule))), target, openEdge(foreignKey), mask);
+                case Rule.ParentOf(int foreignKey) ->
+                    openFlowToParent(requireNonNull(plan.findSource(rule)), key, foreignKey, mask, nameMask(rule));
+            };
+            connectors.add(flow == null ? () -> target.seeds.add(mask) : () -> target.addInput(flow));
         }
-        IntStream.range(0, schema.foreignKeys().size())
-                .filter(this::canAddOffices)
-                .forEach(key -> planReference(getEdge(key)));
+        return connectors;
     }
 
-    /** Returns false if the rules already select each parent for every office that has one of its children. */
-    private boolean canAddOffices(int key) {
+    private List<Runnable> openReferences(LayerKey key) {
+        Layer target = getLayer(key);
+        List<Flow> flows =
+                new ArrayList<>(List.of(new Flow.ToSlice(getLayer(new LayerKey(key.table(), false)), target)));
+        for (int foreignKey : plan.listReferences(key.table())) {
+            LayerKey source = plan.getReferencingLayer(foreignKey);
+            boolean isInternal = target.isInSameStage(getLayer(source));
+            flows.add(openFlowToParent(source, key, foreignKey, null, nameDomain(foreignKey) + isInternal));
+        }
+        return flows.stream().<Runnable>map(flow -> () -> target.addInput(flow)).toList();
+    }
+
+    /** The flows into {@code target} with the same {@code group} share their multisets. */
+    private Flow openFlowToParent(
+            LayerKey source, LayerKey target, int foreignKey, @Nullable RuleMask mask, String group) {
+        Edge edge = openEdge(foreignKey);
+        ChildSets childSets = openNode(
+                ChildSets.class,
+                Region.Kind.MULTISETS,
+                computeName("multisets", identifyLayer(target), group),
+                region -> new ChildSets(region, edge.domain));
+        return new Flow.ToParent(
+                getLayer(source),
+                getLayer(target),
+                edge,
+                mask,
+                childSets,
+                storage.getWorkers().getWriter().multisets());
+    }
+
+    private RuleMask openMask(Rule rule) {
+        Table table = schema.getTable(rule.table());
+        RuleMask mask = openNode(
+                RuleMask.class,
+                Region.Kind.PLAIN,
+                nameMask(rule),
+                region -> new RuleMask(region, tables.get(rule.table()), rule, table, offices));
+        bindings.add(() -> mask.bindRule(rule, table));
+        return mask;
+    }
+
+    private Edge openEdge(int key) {
         ForeignKey foreignKey = schema.foreignKeys().get(key);
-        if (universalTables.get(foreignKey.parentTable())) {
-            return false;
-        }
-        boolean isChildSelectedByParent = rules.stream()
-                .filter(rule -> rule.table() == foreignKey.childTable())
-                .allMatch(rule -> rule.selector().equals(new Rule.ChildOf(key)));
-        boolean isParentSelectedByChild = rules.stream()
-                .anyMatch(rule -> rule.selector().equals(new Rule.ParentOf(key)) && rule.filter() == null);
-        return tables.get(foreignKey.childTable()).hasSliceLayer()
-                || !(isChildSelectedByParent || isParentSelectedByChild);
+        KeyDomain domain = openDomain(key);
+        TableGraph child = tables.get(foreignKey.childTable());
+        Edge edge = openNode(
+                Edge.class,
+                Region.Kind.PLAIN,
+                nameEdge(key),
+                region -> new Edge(region, child, domain, plan.needsChildLists(key), definition, key));
+        bindings.add(() -> edge.bindForeignKey(definition, key));
+        return edge;
     }
 
-    private void planReference(Edge edge) {
-        Layer source = tables.get(edge.foreignKey.childTable()).getSliceLayer();
-        Layer target = tables.get(edge.foreignKey.parentTable()).getSliceLayer();
-        dependencies.add(new Dependency(source, target, isInternal -> {
-            MultisetKey key = new MultisetKey(edge.domain.index(), isInternal);
-            boolean sharesEarlierInput = referenceMultisets.containsKey(key);
-            PagedArray handles = referenceMultisets.computeIfAbsent(key, _ -> memory.createArray());
-            Flow.ToParent flow = new Flow.ToParent(
-                    source,
-                    target,
-                    edge,
-                    null,
-                    handles,
-                    storage.getWorkers().getWriter().multisets());
-            edge.addFlow(flow);
-            target.addInput(flow, isInternal, sharesEarlierInput);
-        }));
-    }
-
-    private Edge getEdge(int key) {
-        return edges.computeIfAbsent(key, _ -> {
-            ForeignKey foreignKey = schema.foreignKeys().get(key);
-            Edge edge = new Edge(schema, foreignKey, getDomain(foreignKey), memory);
-            tables.get(foreignKey.childTable()).edges.add(edge);
-            if (edge.domain instanceof KeyDomain.Secondary domain) {
-                domain.edges().add(edge);
-            }
-            return edge;
-        });
-    }
-
-    private KeyDomain getDomain(ForeignKey foreignKey) {
+    private KeyDomain openDomain(int key) {
+        ForeignKey foreignKey = schema.foreignKeys().get(key);
         TableGraph parent = tables.get(foreignKey.parentTable());
-        ReferenceKey encoder = ReferenceKey.forForeignKey(schema, foreignKey);
-        if (encoder.isParentKey()) {
+        if (ReferenceKey.forForeignKey(schema, foreignKey).isParentKey()) {
             return new KeyDomain.Primary(parent.index);
         }
-        return domains.computeIfAbsent(new DomainKey(parent.tableIndex, Set.copyOf(foreignKey.parentColumns())), _ -> {
-            KeyDomain.Secondary domain = new KeyDomain.Secondary(
-                    storage.createIndex(UnaryOperator.identity()),
-                    memory.createArray(),
-                    memory.createArray(),
-                    new ArrayList<>());
-            domain.index().addUseMarker(domain.ownersByValue());
-            parent.domains.add(domain);
-            return domain;
-        });
+        return openNode(
+                UniqueKeyDomain.class,
+                Region.Kind.INDEX,
+                nameDomain(key),
+                region -> new UniqueKeyDomain(region, storage.getRegions().getIndex(region), parent));
+    }
+
+    private <T extends GraphNode> T openNode(
+            Class<T> type, Region.Kind kind, String name, Function<Region, T> factory) {
+        GraphNode node = nodesByName.computeIfAbsent(
+                name, _ -> factory.apply(storage.getRegions().openRegion(kind, name)));
+        usedNodes.add(node);
+        return type.cast(node);
+    }
+
+    private Layer getLayer(LayerKey key) {
+        return (Layer) requireNonNull(nodesByName.get(identifyLayer(key)));
+    }
+
+    /** Returns the layer's name or, while its stage is being named, what distinguishes it within that stage. */
+    private String identifyLayer(LayerKey key) {
+        return layerNames.getOrDefault(key, tables.get(key.table()).getId() + " " + key.isSlice());
+    }
+
+    private String describeLayer(LayerKey key) {
+        List<String> inputs = new ArrayList<>();
+        if (key.isSlice()) {
+            inputs.add(identifyLayer(new LayerKey(key.table(), false)));
+            for (int foreignKey : plan.listReferences(key.table())) {
+                inputs.add(nameEdge(foreignKey) + identifyLayer(plan.getReferencingLayer(foreignKey)));
+            }
+        } else {
+            for (Rule rule : plan.listRules(key.table())) {
+                LayerKey source = plan.findSource(rule);
+                inputs.add(nameMask(rule) + (source == null ? "" : identifyLayer(source)));
+            }
+        }
+        Collections.sort(inputs);
+        return identifyLayer(key) + inputs;
+    }
+
+    private String nameMask(Rule rule) {
+        String selector = switch (rule.selector()) {
+            case Rule.AllOffices _ -> "all_offices";
+            case Rule.OfficeColumn(int column) -> "office_column " + describeColumns(rule.table(), List.of(column));
+            case Rule.ChildOf(int key) -> "child_of " + nameEdge(key);
+            case Rule.ParentOf(int key) -> "parent_of " + nameEdge(key);
+        };
+        return computeName("mask", tables.get(rule.table()).getId(), selector, rule.getFilterSignature());
+    }
+
+    private String nameEdge(int key) {
+        ForeignKey foreignKey = schema.foreignKeys().get(key);
+        return computeName(
+                "edge",
+                describeColumns(foreignKey.childTable(), foreignKey.childColumns()),
+                describeColumns(foreignKey.parentTable(), foreignKey.parentColumns()),
+                nameDomain(key),
+                foreignKey.computeSignature(schema),
+                plan.needsChildLists(key));
+    }
+
+    /** A value of the domain has its columns in the order of the table. */
+    private String nameDomain(int key) {
+        ForeignKey foreignKey = schema.foreignKeys().get(key);
+        return computeName(
+                "domain",
+                describeColumns(
+                        foreignKey.parentTable(),
+                        foreignKey.parentColumns().stream().sorted().toList()));
+    }
+
+    private String describeColumns(int table, List<Integer> columns) {
+        return tables.get(table).getId() + " "
+                + schema.getTable(table).getColumns(columns).stream()
+                        .map(column -> List.of(column.id(), column.kind(), column.scale(), column.sqlType()))
+                        .toList();
+    }
+
+    private static String computeName(String type, Object... parts) {
+        return type + " " + UUID.nameUUIDFromBytes(Arrays.toString(parts).getBytes(UTF_8));
     }
 }

@@ -1,8 +1,11 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.SetMultisets;
 import dev.slicerelay.store.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,11 +61,22 @@ final class GroupEvaluator {
         }
         for (Flow flow : layer.getExternalOutputs()) {
             if (flow instanceof Flow.ToParent toParent) {
-                evaluator.updateParents(toParent);
+                evaluator.updateParents(toParent).notifyParents();
             } else {
                 evaluator.invalidateTargets(flow);
             }
         }
+    }
+
+    /** Adds the sets of the children in [fromRow, toRow) to the reserved multisets of {@code flow}, and invalidates no row. */
+    static void addToParents(Flow.ToParent flow, int fromRow, int toRow, WorkerPool workers) {
+        GroupEvaluator evaluator = new GroupEvaluator(
+                flow.source(), workers, IntStream.range(fromRow, toRow).toArray());
+        Arrays.fill(evaluator.oldSets, SetMultisets.NO_SET);
+        flow.source().copySets(fromRow, toRow - fromRow, evaluator.newSets);
+        // The effects are not needed, and this saves reading the sets for them.
+        Arrays.fill(evaluator.losesSeveral, true);
+        evaluator.updateParents(flow);
     }
 
     /** Stores and records the new sets, and reduces the group to the rows that have one. */
@@ -101,18 +115,18 @@ final class GroupEvaluator {
         }
     }
 
-    private void updateParents(Flow.ToParent flow) {
+    private ParentUpdate updateParents(Flow.ToParent flow) {
         int[] values = new int[rowCount];
         workers.processRanges(rowCount, 32 * Prefetcher.GROUP_SIZE, (_, start, end) -> {
             for (int index = start; index < end; index++) {
-                values[index] = flow.edge().getValue(rows[index]);
+                values[index] = flow.findCountedValue(rows[index]);
             }
         });
         long[] links = new long[rowCount];
         int[] bounds = partitionByValue(values, links);
         ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
         workers.processPartitions(bounds, update::updateMultisets);
-        update.notifyParents();
+        return update;
     }
 
     /** Distributes a {@link ParentUpdate#createLink link} for each row with a value, and returns the partitions' bounds. */

@@ -3,6 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.Region;
 import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SetStore;
 import dev.slicerelay.store.SpillArray;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * One office set for each row of a table: either the offices that select the row, or those that have it in their slice.
  * A row's set is the union of its seeds and inputs, and is empty while the row is absent. {@link Stage} drives the updates.
  */
-final class Layer implements AutoCloseable {
+final class Layer extends GraphNode implements AutoCloseable {
 
     private static final int LOADED_ROWS_PER_TASK = 4096;
 
     final TableGraph table;
+    final Stage stage;
     final PagedArray setsByRow;
 
     /** The {@code all_offices} and {@code office_column} rules. */
@@ -30,6 +32,9 @@ final class Layer implements AutoCloseable {
 
     /** The flows into this layer. */
     final List<Flow> inputs = new ArrayList<>();
+
+    /** The multisets of those flows. */
+    final List<ChildSets> childSets = new ArrayList<>();
 
     // Internal flows connect layers of one stage, and so lie on a cycle. Of the inputs that share multisets, one is
     // listed.
@@ -51,21 +56,65 @@ final class Layer implements AutoCloseable {
     /** In a cyclic layer, each modified row and the set that later stages still know it by. */
     private SpillArray savedSets;
 
-    Layer(TableGraph table, Storage storage) {
+    /** Creates a layer without inputs, and adds it to {@code table} and {@code stage}. */
+    Layer(Region region, TableGraph table, Stage stage, Storage storage) {
+        super(region);
         this.table = table;
+        this.stage = stage;
         this.storage = storage;
         sets = storage.getSets();
-        setsByRow = storage.getMemory().createArray();
+        setsByRow = getSetsByRow(region);
         savedSets = storage.createSpillArray();
+        table.layers.add(this);
+        stage.layers().add(this);
+    }
+
+    /** Returns the set ids in the region of a layer. */
+    static PagedArray getSetsByRow(Region region) {
+        return region.getMemory().getArray(0);
     }
 
     /** Connects a flow whose target is this layer. */
-    void addInput(Flow flow, boolean isInternal, boolean sharesEarlierInput) {
+    void addInput(Flow flow) {
         inputs.add(flow);
-        (isInternal ? flow.source().internalOutputs : flow.source().externalOutputs).add(flow);
-        if (!sharesEarlierInput) {
-            (isInternal ? internalInputs : externalInputs).add(flow);
+        getSourceOutputs(flow).add(flow);
+        if (flow instanceof Flow.ToChildren toChildren) {
+            toChildren.edge().addFlow(toChildren);
+        } else if (flow instanceof Flow.ToParent toParent) {
+            toParent.edge().addFlow(toParent);
+            toParent.childSets().flows.add(toParent);
+            if (childSets.contains(toParent.childSets())) {
+                return;
+            }
+            childSets.add(toParent.childSets());
         }
+        (isInSameStage(flow.source()) ? internalInputs : externalInputs).add(flow);
+    }
+
+    @Override
+    void disconnectInputs() {
+        table.layers.remove(this);
+        for (Flow flow : inputs) {
+            getSourceOutputs(flow).remove(flow);
+            if (flow instanceof Flow.ToChildren toChildren) {
+                toChildren.edge().removeFlow(flow);
+            } else if (flow instanceof Flow.ToParent toParent) {
+                toParent.edge().removeFlow(flow);
+            }
+        }
+    }
+
+    private List<Flow> getSourceOutputs(Flow input) {
+        return isInSameStage(input.source()) ? input.source().internalOutputs : input.source().externalOutputs;
+    }
+
+    boolean isInSameStage(Layer other) {
+        return stage.equals(other.stage);
+    }
+
+    @Override
+    int getRowLimit() {
+        return table.getRowLimit();
     }
 
     boolean isCyclic() {
@@ -74,10 +123,6 @@ final class Layer implements AutoCloseable {
 
     List<Flow> getExternalOutputs() {
         return externalOutputs;
-    }
-
-    boolean hasInternalOutput(Flow flow) {
-        return internalOutputs.contains(flow);
     }
 
     OfficeSets getSets() {
@@ -95,7 +140,7 @@ final class Layer implements AutoCloseable {
 
     /** States that an input of the row has gained the offices of {@code gainedSet}, and lost none. */
     void addGain(int row, int gainedSet) {
-        if (!isCyclic() && gains.size() < GroupEvaluator.MAX_ROW_COUNT) {
+        if (!isCyclic() && coversRow(row) && gains.size() < GroupEvaluator.MAX_ROW_COUNT) {
             gains.add(((long) row << 32) | gainedSet);
         } else {
             invalidateRow(row, false);
@@ -109,6 +154,9 @@ final class Layer implements AutoCloseable {
 
     /** Schedules the row's evaluation. In a cyclic layer, {@code mayLose} must be true if an input lost an office. */
     void invalidateRow(int row, boolean mayLose) {
+        if (!coversRow(row)) {
+            return;
+        }
         invalidRows.add(row);
         if (mayLose && isCyclic()) {
             retractedRows.add(row);
@@ -175,7 +223,7 @@ final class Layer implements AutoCloseable {
 
     /** Adds a row whose set changes to the batch's change set, if this layer determines the slices. */
     void recordChange(int row, long address, int oldSet) {
-        if (equals(table.getSliceLayer())) {
+        if (setsByRow.equals(table.rows.sliceSets)) {
             table.changes.recordRow(row, address, oldSet);
         }
     }
@@ -183,7 +231,7 @@ final class Layer implements AutoCloseable {
     /** Allows concurrent {@link #updateSets} calls. A layer without seeds and inputs never stores a set. */
     private void reserveRows() {
         if (!seeds.isEmpty() || !inputs.isEmpty()) {
-            setsByRow.reserveBytes((long) table.getRowLimit() * Integer.BYTES);
+            setsByRow.reserveBytes((long) Math.min(getRowLimit(), getCoveredRowLimit()) * Integer.BYTES);
         }
     }
 
@@ -278,17 +326,19 @@ final class Layer implements AutoCloseable {
         invalidRows.clear();
     }
 
-    /** Evaluates each row of a load once, which records no change and notifies no later stage. */
-    void loadAllRows() {
+    /** Evaluates the newly covered rows in [fromRow, toRow), which records no change and notifies no later stage. */
+    void loadRows(int fromRow, int toRow) {
         if (isCyclic()) {
-            IntStream.range(0, table.getRowLimit()).forEach(this::loadRow);
+            IntStream.range(fromRow, toRow).forEach(this::loadRow);
+            stage.finishLoad();
             return;
         }
         reserveRows();
-        storage.getWorkers().processRanges(table.getRowLimit(), LOADED_ROWS_PER_TASK, (worker, fromRow, toRow) -> {
-            SetChanges group = new SetChanges(IntStream.range(fromRow, toRow).toArray());
-            for (int start = 0; start < toRow - fromRow; start += Prefetcher.GROUP_SIZE) {
-                updateSets(group, null, start, Math.min(toRow - fromRow, start + Prefetcher.GROUP_SIZE), worker);
+        storage.getWorkers().processRanges(toRow - fromRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
+            SetChanges group = new SetChanges(
+                    IntStream.range(fromRow + first, fromRow + end).toArray());
+            for (int start = 0; start < end - first; start += Prefetcher.GROUP_SIZE) {
+                updateSets(group, null, start, Math.min(end - first, start + Prefetcher.GROUP_SIZE), worker);
             }
         });
     }

@@ -22,12 +22,14 @@ import java.util.Objects;
  * </ul>
  */
 final class LayoutHistory {
+    private final Scalar creationHorizon;
     private final Scalar conversionHorizon;
     private final Scalar removalHorizon;
     private final Scalar additionHorizon;
     private final Scalar comparisonHorizon;
 
     LayoutHistory(PagedMemory memory) {
+        creationHorizon = memory.createScalar();
         conversionHorizon = memory.createScalar();
         removalHorizon = memory.createScalar();
         additionHorizon = memory.createScalar();
@@ -35,7 +37,15 @@ final class LayoutHistory {
     }
 
     Slices.LayoutHorizons getHorizons() {
-        return new Slices.LayoutHorizons(conversionHorizon.get(), comparisonHorizon.get());
+        return new Slices.LayoutHorizons(
+                creationHorizon.get(),
+                conversionHorizon.get(),
+                Math.max(creationHorizon.get(), comparisonHorizon.get()));
+    }
+
+    /** Records that the batch whose first horizon is {@code horizon} adds the table to the store, or gives it another key. */
+    void recordCreation(long horizon) {
+        creationHorizon.set(horizon);
     }
 
     /** Records that the batch whose first horizon is {@code horizon} replaces {@code previous} with {@code next}. */

@@ -1,17 +1,21 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +36,20 @@ import org.jspecify.annotations.Nullable;
  * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. The mirror may keep the arrays
  * that it is given until the commit. After a writer method has thrown, the mirror
  * refuses everything but {@link #close}.
+ *
+ * <p>A change of the definition keeps the stored rows and the unaffected parts of the {@link KeyGraph}. {@link
+ * #prepareDefinition} and the methods that continue it build the other parts between batches, and need no exclusion. The batch
+ * that {@link #changeDefinition} starts builds whatever is still missing, and has the difference between the slices as its changes.
  */
 public final class Mirror implements Slices, AutoCloseable {
+    /** In the units of {@link BuildQueue}: tens of milliseconds. */
+    private static final long PREPARATION_STEP_COST = 1 << 21;
+
     private enum State {
         LOADING,
+
+        /** The slices are those of a checkpoint whose rules are unknown, so they can be read and not updated. */
+        AWAITING_DEFINITION,
         COMMITTED,
         WRITING,
         FAILED
@@ -43,76 +59,174 @@ public final class Mirror implements Slices, AutoCloseable {
 
     private final Storage storage;
     private final OfficeDirectory offices;
-    private final List<TableGraph> tables = new ArrayList<>();
-    private final List<Stage> stages;
-    private final BatchWriter writer;
-    private final GraphBindings bindings;
-
+    private final KeyGraph graph;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    private volatile Definition definition;
     private volatile State state = State.LOADING;
+    private BatchWriter writer;
+    private boolean acceptsPendingRows;
     private @Nullable CompletableFuture<Position> checkpoint;
 
-    private Mirror(Path directory, Definition definition) {
-        this.definition = definition;
-        storage = new Storage(directory, definition.id());
-        offices = new OfficeDirectory(definition.schema().getTable(definition.officesTable()), storage.getSets());
-        for (Table table : definition.schema().tables()) {
-            tables.add(new TableGraph(tables.size(), new StoredTable(table, storage), storage));
-        }
-        GraphBuilder builder = new GraphBuilder(definition, storage, offices, tables);
-        stages = builder.buildStages();
-        bindings = builder.getBindings();
-        writer = new BatchWriter(tables, storage.getWorkers());
+    private Mirror(Storage storage, Definition definition, Function<Table, TableGraph> tableFactory) {
+        this.storage = storage;
+        offices = new OfficeDirectory(definition.getOfficesTable(), storage.getSets());
+        graph = new KeyGraph(
+                storage,
+                offices,
+                definition,
+                definition.schema().tables().stream().map(tableFactory).toList());
+        writer = new BatchWriter(getTables(), storage.getWorkers());
     }
 
     /** Replaces the store in {@code directory}, which must not be open, with an empty one that awaits its load. */
     public static Mirror create(Path directory, Definition definition) {
-        Mirror mirror = new Mirror(directory, definition);
-        mirror.storage.initialize();
+        Storage storage = new Storage(directory);
+        storage.initialize();
+        Mirror mirror = new Mirror(storage, definition, table -> TableGraph.createEmpty(table, storage));
+        mirror.graph.activateDefinition(definition);
         return mirror;
     }
 
     /**
-     * Returns the last checkpoint, or nothing if it is absent, damaged or of another definition. Row images are verified
-     * when they are read.
+     * Returns the last checkpoint, or nothing if it is absent or damaged or {@link #canPrepare cannot change} to {@code
+     * definition}. Row images are verified when they are read. If the checkpoint has another definition, {@link #getDefinition}
+     * returns that one without its rules, and the next batch must start with {@link #changeDefinition}.
      *
      * @throws ConfigurationException if the directory has a newer format version
      */
     public static Optional<Mirror> open(Path directory, Definition definition) throws ConfigurationException {
-        Mirror mirror = new Mirror(directory, definition);
+        Storage storage = new Storage(directory);
+        Optional<Mirror> mirror = Optional.empty();
         try {
-            if (!mirror.storage.restore(mirror.offices::readState)) {
-                return Optional.empty();
-            }
-            mirror.storage.getSets().reserveSpareMemory();
-            mirror.state = State.COMMITTED;
-            return Optional.of(mirror);
+            mirror = storage.restore(
+                            saved -> hasSameOffices(SavedDefinition.readDefinition(new ByteReader(saved)), definition))
+                    .flatMap(saved -> restoreMirror(storage, new ByteReader(saved), definition));
+            return mirror;
         } finally {
-            if (mirror.state != State.COMMITTED) {
-                mirror.close();
+            if (mirror.isEmpty()) {
+                storage.close();
             }
         }
+    }
+
+    /** Returns the id of the definition of the last checkpoint, unless that is absent or damaged. */
+    public static Optional<Long> readCheckpointDefinitionId(Path directory) {
+        return Storage.readOwnerState(directory)
+                .map(saved ->
+                        SavedDefinition.readDefinition(new ByteReader(saved)).id());
+    }
+
+    /** Returns nothing if the checkpoint lacks a node of its own definition. */
+    private static Optional<Mirror> restoreMirror(Storage storage, ByteReader input, Definition definition) {
+        Definition saved = SavedDefinition.readDefinition(input);
+        Mirror mirror = new Mirror(storage, saved, table -> TableGraph.readState(input, table, storage));
+        mirror.offices.readState(input);
+        storage.getSets().reserveSpareMemory();
+        mirror.state = State.AWAITING_DEFINITION;
+        if (saved.id() == definition.id()) {
+            mirror.graph.activateDefinition(definition);
+            if (!mirror.graph.getBuildQueue().isEmpty()) {
+                return Optional.empty();
+            }
+            mirror.graph.publishActiveLayers();
+            mirror.state = State.COMMITTED;
+        }
+        return Optional.of(mirror);
     }
 
     /** Adds rows with distinct keys before the first commit. Several threads may call it at once. */
     public void loadRows(int table, int partition, List<byte[]> images) {
         requireState(state == State.LOADING, "loadRows");
-        runWrite(() -> tables.get(table).rows.loadRows(partition, images));
+        runWrite(() -> getTables().get(table).rows.loadRows(partition, images));
     }
 
-    /** Starts a batch under {@code next}, which has the same graph. The batch must replace each table whose layout differs. */
+    /** Returns whether the store can change to {@code next}: it has the same catalog, and the same offices table and key. */
+    public boolean canPrepare(Definition next) {
+        return hasSameOffices(getDefinition(), next);
+    }
+
+    private static boolean hasSameOffices(Definition previous, Definition next) {
+        return previous.schema().catalogId() == next.schema().catalogId()
+                && TableDiff.between(previous.getOfficesTable(), next.getOfficesTable())
+                        .keepsKey();
+    }
+
+    /** Returns false if {@code next} needs no row and no part of the key graph that the active definition lacks. */
+    public boolean needsPreparation(Definition next) {
+        requireBetweenBatches("needsPreparation");
+        return state == State.AWAITING_DEFINITION || !canPrepare(next) || graph.needsPreparation(next);
+    }
+
+    /** Returns the tables of {@code next} whose rows the active definition does not store under the same key. */
+    public BitSet findMissingTables(Definition next) {
+        return graph.findMissingTables(next);
+    }
+
+    /**
+     * Makes {@code next} the pending definition, and returns the {@link #findMissingTables tables} that start empty. Of an earlier
+     * preparation it keeps the parts that it needs and that depend on no such table.
+     */
+    public BitSet prepareDefinition(Definition next) {
+        requireChangeable(next, "prepareDefinition");
+        runWrite(() -> graph.prepareDefinition(next));
+        acceptsPendingRows = true;
+        return findMissingTables(next);
+    }
+
+    /** Adds rows to a table that {@link #prepareDefinition} returned, before the first {@link #advancePreparation}. */
+    public void loadPendingRows(int table, int partition, List<byte[]> images) {
+        requireBetweenBatches("loadPendingRows");
+        requireState(acceptsPendingRows, "loadPendingRows without a new preparation");
+        runWrite(() -> graph.getPendingTable(table).loadPendingRows(partition, images));
+    }
+
+    /**
+     * Builds a bounded part of the pending definition's key graph, and returns the completed fraction, which is 1 at the end.
+     *
+     * @param writeLock excludes the readers; it is held only briefly
+     */
+    public double advancePreparation(Lock writeLock) {
+        return advancePreparation(writeLock, PREPARATION_STEP_COST);
+    }
+
+    /** As {@link #advancePreparation(Lock)}, for at most {@code maxRowCount} rows, and fewer of those that cost more. */
+    public double advancePreparation(Lock writeLock, long maxRowCount) {
+        requireBetweenBatches("advancePreparation");
+        acceptsPendingRows = false;
+        runWrite(() -> graph.getBuildQueue().runStep(maxRowCount, writeLock));
+        return graph.getBuildQueue().computeProgress();
+    }
+
+    /** Discards the pending definition, if any. */
+    public void abandonPreparation() {
+        requireBetweenBatches("abandonPreparation");
+        acceptsPendingRows = false;
+        runWrite(graph::abandonPreparation);
+    }
+
+    /**
+     * Starts a batch under {@code next}, and ends any preparation. The batch must replace each table whose values the store
+     * cannot convert. It must also write all rows of the {@link #findMissingTables missing tables}, or only their changes
+     * since they were loaded if {@code next} was pending.
+     */
     public void changeDefinition(Definition next) {
-        requireState(state == State.COMMITTED, "changeDefinition");
-        if (!next.hasSameGraph(definition)) {
-            throw new IllegalArgumentException(
-                    "definition " + next.id() + " has another key graph than " + definition.id());
+        requireChangeable(next, "changeDefinition");
+        state = State.WRITING;
+        acceptsPendingRows = false;
+        runWrite(() -> graph.activateDefinition(next));
+        writer = new BatchWriter(getTables(), storage.getWorkers());
+        getTables().stream()
+                .filter(table -> !table.isPublished())
+                .forEach(table ->
+                        table.rows.layoutHistory.recordCreation(getPosition().horizon() + 1));
+    }
+
+    private void requireChangeable(Definition next, String operation) {
+        requireBetweenBatches(operation);
+        if (!canPrepare(next)) {
+            throw new IllegalArgumentException("definition " + next.id() + " has another catalog or offices table than "
+                    + getDefinition().id());
         }
-        startWrite("changeDefinition");
-        runWrite(() -> bindings.bindDefinition(next));
-        storage.setDefinitionId(next.id());
-        definition = next;
     }
 
     public void upsertRow(int table, int partition, byte[] image) {
@@ -151,7 +265,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     /** Computes the office sets at {@code position} and returns the batch's net effect, which is empty for the load. */
     public ChangeSet commitBatch(Position position) {
-        requireState(state != State.FAILED, "commitBatch");
+        requireState(state != State.FAILED && state != State.AWAITING_DEFINITION, "commitBatch");
         State previousState = state;
         // Any exception leaves this state.
         state = State.FAILED;
@@ -159,17 +273,20 @@ public final class Mirror implements Slices, AutoCloseable {
             finishLoad();
         }
         ChangeSet changes = previousState == State.WRITING ? finishBatch(position) : ChangeSet.EMPTY;
-        storage.commitBatch(position);
+        // An edge may reference ids that only its unfinished multisets would mark as used.
+        storage.commitBatch(position, graph.getBuildQueue().isEmpty());
         state = State.COMMITTED;
         return changes;
     }
 
     private void finishLoad() {
-        TableGraph officesTable = tables.get(definition.officesTable());
+        TableGraph officesTable = getTables().get(getDefinition().officesTable());
         for (int row = 0; row < officesTable.getRowLimit(); row++) {
             offices.toggleOffice(officesTable.readImage(row));
         }
-        new BulkClosure(tables, storage.getWorkers()).buildGraph(stages);
+        ParallelTasks.runTasks(
+                getTables().size(), table -> getTables().get(table).index.finishLoad());
+        graph.publishActiveLayers();
         storage.getSets().reserveSpareMemory();
         offices.commitBatch();
     }
@@ -179,12 +296,13 @@ public final class Mirror implements Slices, AutoCloseable {
         toggleOffices();
         writer.linkWrittenRows();
         if (!offices.getResolvedMarkers().isEmpty()) {
-            tables.forEach(TableGraph::resolveNewOffices);
+            getTables().forEach(TableGraph::resolveNewOffices);
         }
-        stages.forEach(Stage::propagateChanges);
+        graph.getStages().forEach(Stage::propagateChanges);
+        graph.publishActiveLayers();
         SpillArray entries = storage.createSpillArray();
         try {
-            return new ChangeSetBuilder(tables, storage, offices.getSlotLimit(), entries)
+            return new ChangeSetBuilder(getTables(), storage, offices.getSlotLimit(), entries)
                     .buildChangeSet(offices.commitBatch());
         } finally {
             if (entries.isSpilled()) {
@@ -194,7 +312,7 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     private void toggleOffices() {
-        TableGraph table = tables.get(definition.officesTable());
+        TableGraph table = getTables().get(getDefinition().officesTable());
         for (int entry = 0; entry < table.changes.size(); entry++) {
             long oldAddress = table.changes.getOldAddress(entry);
             long newAddress = table.index.getAddress(table.changes.getRow(entry));
@@ -211,7 +329,7 @@ public final class Mirror implements Slices, AutoCloseable {
      * @throws MalformedDataException if any thread has read a damaged image
      */
     public void releaseHorizons(long graphHorizon, long imageHorizon) throws MalformedDataException {
-        requireState(state != State.FAILED, "releaseHorizons");
+        requireState(state != State.FAILED && state != State.WRITING, "releaseHorizons");
         runWrite(() -> storage.releaseHorizons(graphHorizon, imageHorizon));
         while (!spilledChangeSets.isEmpty() && spilledChangeSets.getFirst().horizon() < graphHorizon) {
             spilledChangeSets.removeFirst().entries().close();
@@ -223,16 +341,30 @@ public final class Mirror implements Slices, AutoCloseable {
      * earlier checkpoint is running, it returns that one. A failed checkpoint leaves the previous one valid.
      */
     public CompletableFuture<Position> startCheckpoint() {
-        requireState(state == State.COMMITTED, "startCheckpoint");
+        requireBetweenBatches("startCheckpoint");
         if (checkpoint == null || checkpoint.isDone()) {
-            checkpoint = storage.startCheckpoint(offices::writeState);
+            ByteWriter output = new ByteWriter();
+            SavedDefinition.writeDefinition(getDefinition(), output);
+            getTables().forEach(table -> table.writeState(output));
+            offices.writeState(output);
+            checkpoint = storage.startCheckpoint(output.toByteArray());
         }
         return checkpoint.copy();
     }
 
     /** Returns why the row with {@code key} is or is not in the slice of {@code slot}. It holds {@code readLock} only briefly. */
     public RowExplanation explainRow(int slot, int table, byte[] key, Lock readLock) {
-        return Explainer.explainRow(this, slot, () -> getCommittedTable(table), key, readLock);
+        DefinitionGraph explained = graph.getActive();
+        Supplier<DefinitionGraph> committedGraph = () -> {
+            if (state == State.AWAITING_DEFINITION
+                    || graph.getActive().definition().id()
+                            != explained.definition().id()) {
+                throw new IllegalStateException("the rules or the schema are changing; retry");
+            }
+            requireBetweenBatches("reading");
+            return explained;
+        };
+        return Explainer.explainRow(committedGraph, getSets(), slot, table, key, readLock);
     }
 
     /** Returns the position of the last commit, or {@link Position#NONE} during the load. */
@@ -247,17 +379,24 @@ public final class Mirror implements Slices, AutoCloseable {
 
     /** Returns the number of rows in all tables. It is approximate while the writer is not excluded. */
     public long getRowCount() {
-        return tables.stream().mapToLong(table -> table.index.getRowCount()).sum();
+        return getTables().stream()
+                .mapToLong(table -> table.index.getRowCount())
+                .sum();
     }
 
     /** Returns the allocated off-heap memory, which excludes the page cache of the image log. Thread-safe. */
     public long getMemoryBytes() {
-        return storage.getMemory().getAllocatedBytes();
+        return storage.getAllocatedBytes();
     }
 
     @Override
     public Definition getDefinition() {
-        return definition;
+        return graph.getActive().definition();
+    }
+
+    @Override
+    public int getTableId(int table) {
+        return getTables().get(table).getId();
     }
 
     @Override
@@ -287,7 +426,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     @Override
     public LayoutHorizons getLayoutHorizons(int table) {
-        return tables.get(table).rows.layoutHistory.getHorizons();
+        return getTables().get(table).rows.layoutHistory.getHorizons();
     }
 
     @Override
@@ -312,7 +451,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     @Override
     public int getSet(int table, int row) {
-        return getCommittedTable(table).getSliceLayer().getSet(row);
+        return getCommittedTable(table).rows.getSet(row);
     }
 
     @Override
@@ -320,9 +459,17 @@ public final class Mirror implements Slices, AutoCloseable {
         getCommittedTable(table).rows.scanRows(fromRow, toRow, slot, changedAfter, consumer);
     }
 
+    private List<TableGraph> getTables() {
+        return graph.getActive().tables();
+    }
+
+    private void requireBetweenBatches(String operation) {
+        requireState(state == State.COMMITTED || state == State.AWAITING_DEFINITION, operation);
+    }
+
     private TableGraph getCommittedTable(int table) {
-        requireState(state == State.COMMITTED, "reading");
-        return tables.get(table);
+        requireBetweenBatches("reading");
+        return getTables().get(table);
     }
 
     private void startWrite(String operation) {
@@ -353,8 +500,7 @@ public final class Mirror implements Slices, AutoCloseable {
     public void close() {
         if (!isClosed.getAndSet(true)) {
             spilledChangeSets.forEach(spilled -> spilled.entries().close());
-            tables.forEach(table -> table.changes.close());
-            stages.forEach(stage -> stage.layers().forEach(Layer::close));
+            graph.close();
             storage.close();
         }
     }

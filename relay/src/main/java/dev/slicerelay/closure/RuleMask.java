@@ -6,7 +6,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Scalar;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * For one rule, the offices that each row's own values allow: none if it fails the filter, the named office for an
  * {@code office_column} rule, and otherwise all. It is stored so that propagation reads no images.
  */
-final class RuleMask {
+final class RuleMask extends GraphNode {
+    final TableGraph table;
     Rule rule;
 
     private final OfficeDirectory offices;
@@ -26,27 +27,43 @@ final class RuleMask {
     private final PagedArray values;
 
     private final Scalar hasMarkers;
-    private Table table;
-    private boolean isConstant;
+    private final boolean isConstant;
+    private Table layout;
     private ToIntFunction<Row> evaluator;
 
-    RuleMask(Rule rule, Table table, OfficeDirectory offices, PagedMemory memory) {
+    RuleMask(Region region, TableGraph table, Rule rule, Table layout, OfficeDirectory offices) {
+        super(region);
+        this.table = table;
         this.offices = offices;
-        values = memory.createArray();
-        hasMarkers = memory.createScalar();
-        bindRule(rule, table);
+        values = region.getMemory().createArray();
+        hasMarkers = region.getMemory().createScalar();
+        isConstant = isConstant(rule);
+        bindRule(rule, layout);
+        if (!isConstant) {
+            table.masks.add(this);
+        }
     }
 
-    /** Sets what later evaluations use. The stored values stay. */
-    void bindRule(Rule nextRule, Table nextTable) {
+    /** Returns whether the mask of {@code rule} allows all offices for every row, and so stores nothing. */
+    static boolean isConstant(Rule rule) {
+        return rule.filter() == null && !(rule.selector() instanceof Rule.OfficeColumn);
+    }
+
+    @Override
+    int getRowLimit() {
+        return table.getRowLimit();
+    }
+
+    @Override
+    void disconnectInputs() {
+        table.masks.remove(this);
+    }
+
+    /** Switches to another definition's version of the rule, which gives each row the same value. */
+    void bindRule(Rule nextRule, Table nextLayout) {
         rule = nextRule;
-        table = nextTable;
-        isConstant = rule.filter() == null && !(rule.selector() instanceof Rule.OfficeColumn);
+        layout = nextLayout;
         evaluator = createEvaluator();
-    }
-
-    boolean isConstant() {
-        return isConstant;
     }
 
     int getSet(int row) {
@@ -60,7 +77,7 @@ final class RuleMask {
         if (!(rule.selector() instanceof Rule.OfficeColumn selector)) {
             return row -> predicate.test(row) ? OfficeSets.ALL : OfficeSets.EMPTY;
         }
-        ReferenceKey encoder = offices.createEncoder(table, selector.column());
+        ReferenceKey encoder = offices.createEncoder(layout, selector.column());
         return row -> {
             byte[] key = encoder.encodeChild(row);
             return key != null && predicate.test(row) ? offices.findSet(key) : OfficeSets.EMPTY;

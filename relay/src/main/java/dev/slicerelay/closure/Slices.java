@@ -25,12 +25,13 @@ public interface Slices {
     }
 
     /**
-     * The first horizons of two batches that changed a table's columns, or 0.
+     * The first horizons of three batches that changed a table, or 0.
      *
+     * @param creation the store got the table, or gave it another key. No change set has the rows that it had then.
      * @param conversion the change sets of earlier batches have addresses of images in another layout
      * @param comparison the row versions do not reveal how an office at an earlier position differs after its migration
      */
-    record LayoutHorizons(long conversion, long comparison) {}
+    record LayoutHorizons(long creation, long conversion, long comparison) {}
 
     Definition getDefinition();
 
@@ -49,6 +50,9 @@ public interface Slices {
 
     /** Returns the exclusive upper bound of the allocated slots. */
     int getSlotLimit();
+
+    /** Returns the id that the table's rows keep in this store through changes of the definition. It is never reused. */
+    int getTableId(int table);
 
     /** Only the writer thread may call this. */
     LayoutHorizons getLayoutHorizons(int table);

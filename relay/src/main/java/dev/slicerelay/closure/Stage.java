@@ -21,9 +21,8 @@ record Stage(List<Layer> layers) {
         layers.forEach(Layer::clearInvalidRows);
     }
 
-    /** Computes all sets of a load. The multisets of the inputs must be built. */
-    void loadSets() {
-        layers.forEach(Layer::loadAllRows);
+    /** Propagates the sets of newly covered rows through the cycle, which only adds offices. */
+    void finishLoad() {
         repeatUntilIdle(Layer::loadInvalidRows);
     }
 

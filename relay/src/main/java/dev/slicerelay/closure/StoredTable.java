@@ -13,6 +13,7 @@ import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -59,11 +60,12 @@ final class StoredTable {
     /** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
     private boolean isReplaced;
 
-    StoredTable(Table table, Storage storage) {
+    StoredTable(Region region, Table table, Storage storage) {
         this.table = table;
         this.storage = storage;
-        PagedMemory memory = storage.getMemory();
-        index = storage.createIndex(image -> RowWriter.extractKey(this.table, image));
+        PagedMemory memory = region.getMemory();
+        index = storage.getRegions().getIndex(region);
+        index.setKeyExtractor(image -> RowWriter.extractKey(this.table, image));
         sliceSets = memory.createArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();

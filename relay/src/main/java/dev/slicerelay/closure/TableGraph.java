@@ -1,13 +1,16 @@
 package dev.slicerelay.closure;
 
 import static dev.slicerelay.store.RowImages.ABSENT;
+import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,78 +22,96 @@ import org.jspecify.annotations.Nullable;
  * final values, so the order of a batch's writes does not matter.
  */
 final class TableGraph {
-    final int tableIndex;
+    final Region region;
     final StoredTable rows;
 
     final KeyIndex index;
-    final Layer selectedLayer;
     final TableChanges changes;
 
     /** The tracked foreign keys of this table. */
     final List<Edge> edges = new ArrayList<>();
 
-    final List<KeyDomain.Secondary> domains = new ArrayList<>();
+    final List<UniqueKeyDomain> domains = new ArrayList<>();
+    final List<Layer> layers = new ArrayList<>();
 
     /** The masks that depend on row values. */
     final List<RuleMask> masks = new ArrayList<>();
 
     private final Storage storage;
-    private Layer sliceLayer;
     private RowReader reader;
     private RowReader oldReader;
 
-    TableGraph(int tableIndex, StoredTable rows, Storage storage) {
-        this.tableIndex = tableIndex;
-        this.rows = rows;
+    /** The region of the layer that determines the slices, or null until the batch that adds the table commits. */
+    private @Nullable Region sliceRegion;
+
+    private TableGraph(Region region, Table table, Storage storage) {
+        this.region = region;
         this.storage = storage;
+        rows = new StoredTable(region, table, storage);
         index = rows.index;
         changes = rows.changes;
-        reader = new RowReader(rows.table.columns());
-        oldReader = new RowReader(rows.table.columns());
-        selectedLayer = new Layer(this, storage);
-        sliceLayer = selectedLayer;
-        rows.sliceSets = sliceLayer.setsByRow;
+        reader = createReader();
+        oldReader = createReader();
     }
 
-    /** Returns the layer of selected or referenced rows, which is the selected layer if references add nothing. */
-    Layer getSliceLayer() {
-        return sliceLayer;
+    static TableGraph createEmpty(Table table, Storage storage) {
+        return new TableGraph(storage.getRegions().createRegion(Region.Kind.INDEX), table, storage);
     }
 
-    boolean hasSliceLayer() {
-        return !sliceLayer.equals(selectedLayer);
+    /** Returns the restored table that {@link #writeState} described, with its slices and without nodes. */
+    static TableGraph readState(ByteReader input, Table table, Storage storage) {
+        TableGraph restored = new TableGraph(storage.getRegions().getRegion((int) input.readVarint()), table, storage);
+        restored.setSliceRegion(storage.getRegions().getRegion((int) input.readVarint()));
+        return restored;
     }
 
-    void createSliceLayer() {
-        sliceLayer = new Layer(this, storage);
-        rows.sliceSets = sliceLayer.setsByRow;
+    void writeState(ByteWriter output) {
+        output.writeVarint(getId());
+        output.writeVarint(requireNonNull(sliceRegion).getId());
+    }
+
+    /** Implements {@link Slices#getTableId}. */
+    int getId() {
+        return region.getId();
     }
 
     void bindTable(Table next) {
         rows.bindTable(next);
-        reader = new RowReader(next.columns());
-        oldReader = new RowReader(next.columns());
+        reader = createReader();
+        oldReader = createReader();
     }
 
-    /** Gives {@code mask} another version of its rule, and evaluates every row if the predicate differs. */
-    void bindRule(RuleMask mask, Rule rule) {
-        boolean hasSameFilter = mask.rule.getFilterSignature().equals(rule.getFilterSignature());
-        boolean wasConstant = mask.isConstant();
-        mask.bindRule(rule, rows.table);
-        if (hasSameFilter) {
-            return;
+    RowReader createReader() {
+        return new RowReader(rows.table.columns());
+    }
+
+    boolean isPublished() {
+        return sliceRegion != null;
+    }
+
+    /**
+     * Lets the complete {@code layer} determine the slices, and adds the rows in which it differs from the previous one to the
+     * batch's changes. A new table has no changes, because offices get its rows from a comparison.
+     */
+    void publishLayer(Layer layer) {
+        if (sliceRegion == null) {
+            changes.clear();
+        } else if (!sliceRegion.equals(layer.region)) {
+            LayerDifference.recordRows(rows, layer, storage.getWorkers());
         }
-        masks.remove(mask);
-        if (!mask.isConstant()) {
-            masks.add(mask);
-        }
-        for (int row = 0; row < getRowLimit(); row++) {
-            Row columns = readColumns(row);
-            // The stored values of a constant mask are not maintained.
-            if ((mask.updateRow(row, columns) || wasConstant) && columns != null) {
-                selectedLayer.invalidateRow(row, true);
-            }
-        }
+        setSliceRegion(layer.region);
+    }
+
+    private void setSliceRegion(Region layerRegion) {
+        sliceRegion = layerRegion;
+        rows.sliceSets = Layer.getSetsByRow(layerRegion);
+    }
+
+    /** Adds rows while no node covers any row of the table. */
+    void loadPendingRows(int partition, List<byte[]> images) {
+        images.forEach(image -> rows.queueWrite(partition, null, image));
+        rows.applyQueuedWrites(storage.getWorkers().getWriter().prefetcher());
+        changes.clear();
     }
 
     int getRowLimit() {
@@ -105,24 +126,29 @@ final class TableGraph {
     void updateDomains(int firstEntry, int entryCount) {
         for (int entry = firstEntry; !domains.isEmpty() && entry < firstEntry + entryCount; entry++) {
             int row = changes.getRow(entry);
-            Row columns = readColumns(row);
+            Row columns = readColumns(row, reader);
             domains.forEach(domain -> updateDomain(domain, row, columns));
         }
     }
 
-    private void updateDomain(KeyDomain.Secondary domain, int row, @Nullable Row columns) {
+    private void updateDomain(UniqueKeyDomain domain, int row, @Nullable Row columns) {
         int oldValue = domain.getValue(row);
-        if (domain.updateRow(row, columns)) {
+        if (domain.coversRow(row) && domain.updateRow(row, columns)) {
             invalidateRow(row);
-            for (Edge edge : domain.edges()) {
+            if (oldValue != KeyIndex.NOT_FOUND && domain.getOwner(oldValue) != KeyIndex.NOT_FOUND) {
+                invalidateRow(domain.getOwner(oldValue));
+            }
+            for (Edge edge : domain.edges) {
                 edge.handleOwnerChange(oldValue);
                 edge.handleOwnerChange(domain.getValue(row));
             }
         }
     }
 
-    private @Nullable Row readColumns(int row) {
-        return index.getAddress(row) == ABSENT ? null : reader.wrap(readImage(row));
+    /** Returns the row's values in {@code threadReader}, or null if it is absent. */
+    @Nullable
+    Row readColumns(int row, RowReader threadReader) {
+        return index.getAddress(row) == ABSENT ? null : threadReader.wrap(readImage(row));
     }
 
     /** Updates the edges and masks of {@code entryCount} written rows. {@link Edge#updateParents} must follow. */
@@ -130,7 +156,7 @@ final class TableGraph {
         for (int entry = firstEntry; entry < firstEntry + entryCount; entry++) {
             int row = changes.getRow(entry);
             long oldAddress = changes.getOldAddress(entry);
-            Row columns = readColumns(row);
+            Row columns = readColumns(row, reader);
             boolean isUpdate = columns != null && oldAddress != ABSENT;
             if (isUpdate) {
                 oldReader.wrap(storage.getImages().readImage(oldAddress));
@@ -151,7 +177,10 @@ final class TableGraph {
     private void linkRow(int row, @Nullable Row columns, boolean isUpdate) {
 
         for (Edge edge : edges) {
-            if (!isUpdate || edge.foreignKey.where() != null || hasChangedColumn(edge.foreignKey.childColumns())) {
+            if (edge.coversRow(row)
+                    && (!isUpdate
+                            || edge.foreignKey.where() != null
+                            || hasChangedColumn(edge.foreignKey.childColumns()))) {
                 edge.updateRow(row, columns);
             }
         }
@@ -171,14 +200,15 @@ final class TableGraph {
     }
 
     private void updateMask(RuleMask mask, int row, @Nullable Row columns) {
-        if (mask.updateRow(row, columns)) {
-            selectedLayer.invalidateRow(row, true);
+        if (mask.coversRow(row) && mask.updateRow(row, columns)) {
+            invalidateRow(row);
         }
     }
 
     private void invalidateRow(int row) {
-        selectedLayer.invalidateRow(row, true);
-        sliceLayer.invalidateRow(row, true);
+        for (Layer layer : layers) {
+            layer.invalidateRow(row, true);
+        }
     }
 
     /** Gives the offices that this batch created the rows that already named them. The written rows must be linked. */

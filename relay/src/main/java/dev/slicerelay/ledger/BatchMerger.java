@@ -17,10 +17,10 @@ final class BatchMerger {
     private final PriorityQueue<BatchCursor> cursors = new PriorityQueue<>();
     private final NetChangeConsumer consumer;
 
-    /** Receives a row's versions, which may be equal, and the horizons of the batches that name them. */
+    /** Receives a row's last entry, its versions, which may be equal, and the horizons of the batches that name them. */
     @FunctionalInterface
     interface NetChangeConsumer {
-        void accept(int table, int row, long oldAddress, long firstHorizon, long newAddress, long lastHorizon);
+        void accept(ChangeCursor last, long oldAddress, long firstHorizon, long newAddress, long lastHorizon);
     }
 
     private BatchMerger(NetChangeConsumer consumer) {
@@ -58,7 +58,7 @@ final class BatchMerger {
                 && (newAddress == ABSENT ? oldAddress != ABSENT : oldAddress == last.getOldAddress());
         if (!staysSelected) {
             cursor.deselectEntry();
-            consumer.accept(last.getTable(), last.getRow(), oldAddress, firstHorizon, newAddress, cursor.getHorizon());
+            consumer.accept(last, oldAddress, firstHorizon, newAddress, cursor.getHorizon());
         }
         advanceCursor(cursor);
     }

@@ -37,16 +37,13 @@ import org.jspecify.annotations.Nullable;
  * {@link Comparison}.
  *
  * <p>A ledger has one schema. Its {@link #createSuccessor successor} continues with the same batches and log. An office
- * that missed certain changes of a table's columns needs a comparison of that table; see {@link Slices.LayoutHorizons}.
+ * that missed the addition of a table, or certain changes of its columns, needs a comparison of that table; see {@link Slices.LayoutHorizons}.
  *
  * <p>The capture thread calls {@link #appendBatch}, {@link #releaseHorizons} and {@link #flushLog}. It holds the store's
  * write lock from a batch's first write until {@code appendBatch} returns. Any thread may call the other methods.
  */
 public final class Ledger {
     private static final int MAX_UNRECORDED_BATCH_COUNT = 2000;
-
-    /** How long a {@link RebuildDifference} is kept, as a multiple of {@link LedgerOptions#windowRetention}. */
-    private static final int REBUILD_RETENTION_FACTOR = 4;
 
     /** The most row groups that a small catch-up reads from the log. */
     private static final long SMALL_CATCH_UP_GROUP_COUNT = 64;
@@ -63,6 +60,9 @@ public final class Ledger {
     private final SharedRowStore sharedRows;
 
     private final List<Slices.LayoutHorizons> layoutHorizons;
+    private final TableIndexes tableIndexes;
+
+    /** The batches up to this horizon may have other table indexes or layouts than {@link #schema}. */
     private final long lastConversionHorizon;
 
     private volatile boolean hasSuccessor;
@@ -71,8 +71,6 @@ public final class Ledger {
     private volatile CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
 
     private int unrecordedBatchCount;
-    private volatile RebuildDifference rebuildDifference = RebuildDifference.NONE;
-    private long rebuildNanos;
 
     /** Empty until a comparison needs it, and again after {@link LedgerOptions#windowRetention}. */
     private final AtomicReference<Optional<SharedScan>> sharedScan = new AtomicReference<>(Optional.empty());
@@ -100,6 +98,7 @@ public final class Ledger {
                 storeId,
                 position,
                 new MembershipLog.Options(options.logRetention(), options.segmentBytes(), options.random()));
+        tableIndexes = TableIndexes.forSchema(slices, schema);
         layoutHorizons = readLayoutHorizons();
         lastConversionHorizon = findLastConversionHorizon();
     }
@@ -115,10 +114,13 @@ public final class Ledger {
         window = predecessor.window;
         log = predecessor.log;
         recorded = predecessor.recorded;
-        rebuildDifference = predecessor.rebuildDifference.excludeAlteredTables(predecessor.schema, schema);
-        rebuildNanos = predecessor.rebuildNanos;
+        tableIndexes = TableIndexes.forSchema(slices, schema);
         layoutHorizons = readLayoutHorizons();
-        lastConversionHorizon = findLastConversionHorizon();
+        lastConversionHorizon = Math.max(
+                findLastConversionHorizon(),
+                tableIndexes.equals(predecessor.tableIndexes)
+                        ? predecessor.lastConversionHorizon
+                        : getHead().horizon() + 1);
     }
 
     private long findLastConversionHorizon() {
@@ -145,25 +147,6 @@ public final class Ledger {
 
     public boolean hasSuccessor() {
         return hasSuccessor;
-    }
-
-    /** Returns the summary for {@link #continueFrom}, which the caller closes. The capture thread calls it between batches. */
-    public StoreSummary summarizeStore() {
-        StoreSummary summary = new StoreSummary(schema, slices.getOfficeSlots(), createSpillBuffer());
-        try {
-            summary.writeStore(slices, window, lastConversionHorizon);
-            return summary;
-        } catch (RuntimeException e) {
-            summary.close();
-            throw e;
-        }
-    }
-
-    /** Lets offices continue from the positions of the previous store. The capture thread calls it before the first batch. */
-    public void continueFrom(StoreSummary previous) {
-        rebuildDifference = new StoreComparison(previous, slices, options.comparisonHeapBytes())
-                .computeDifference(getHead().horizon());
-        rebuildNanos = options.nanoClock().getAsLong();
     }
 
     /** Waits until the log has the entries of every published batch. */
@@ -196,10 +179,6 @@ public final class Ledger {
         BatchWindow.Bounds bounds = window.evictBatches(nowNanos, options.getWindowBytes());
         sharedScan.updateAndGet(current -> current.filter(scan -> scan.getStartHorizon() >= bounds.graphHorizon()
                 && nowNanos - scan.getStartNanos() < options.windowRetention().toNanos()));
-        if (nowNanos - rebuildNanos
-                > REBUILD_RETENTION_FACTOR * options.windowRetention().toNanos()) {
-            rebuildDifference = RebuildDifference.NONE;
-        }
 
         releaser.releaseHorizons(bounds.graphHorizon(), bounds.imageHorizon());
     }
@@ -226,17 +205,18 @@ public final class Ledger {
 
     /** Returns the tables in which only a comparison finds the difference for an office at {@code position}. */
     public BitSet findTablesToCompare(Position position) {
-        RebuildDifference rebuild = rebuildDifference;
-        boolean crossesRebuild = rebuild.positions().contains(position);
-        long horizon = crossesRebuild ? rebuild.buildHorizon() : position.horizon();
-        BitSet tables =
-                crossesRebuild ? rebuild.findUnknownTables(schema.tables().size()) : new BitSet();
+        BitSet tables = new BitSet();
         for (int table = 0; table < layoutHorizons.size(); table++) {
-            if (horizon < layoutHorizons.get(table).comparison()) {
+            if (position.horizon() < layoutHorizons.get(table).comparison()) {
                 tables.set(table);
             }
         }
         return tables;
+    }
+
+    /** Returns whether the store had {@code table}, with its present key, at {@code horizon}. */
+    boolean hadTable(int table, long horizon) {
+        return horizon >= layoutHorizons.get(table).creation();
     }
 
     private BatchWindow.@Nullable Pin pinHorizon(long horizon) {
@@ -440,27 +420,28 @@ public final class Ledger {
 
     private OfficeHistory createHistory(SliceView view, long fromHorizon) {
         return new OfficeHistory(
-                log, view.getSlot(), fromHorizon, view.getPosition().horizon());
+                log,
+                tableIndexes::findIndex,
+                view.getSlot(),
+                fromHorizon,
+                view.getPosition().horizon());
     }
 
-    /** As {@link #writeCatchUp}, but also from the last positions before a rebuild, and without a scan from a recent one. */
+    /** As {@link #writeCatchUp}, but without a scan from a recent one. */
     public boolean writeChanges(SliceView view, Position from, BitSet skippedTables, PlanBuilder builder) {
-        RebuildDifference rebuild = rebuildDifference;
-        boolean crossesRebuild = rebuild.coversOffice(view, from, skippedTables);
-        long fromHorizon = crossesRebuild ? rebuild.buildHorizon() : from.horizon();
-        DifferenceSink sink = crossesRebuild ? rebuild.writeChangedKeys(view, from, skippedTables, builder) : builder;
-        BatchWindow.Pin pin = window.pinHorizon(fromHorizon);
+        BatchWindow.Pin pin = window.pinHorizon(from.horizon());
         if (pin != null) {
             try (RecentChanges changes =
                     new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
                 if (changes.isMergeable()) {
                     builder.retainImages(pin);
-                    new RecentCatchUp(view, layoutHorizons, skippedTables, sink).writeDifference(changes);
+                    new RecentCatchUp(view, tableIndexes, layoutHorizons, skippedTables, builder)
+                            .writeDifference(changes);
                     return true;
                 }
             }
         }
-        return writeCatchUp(view, fromHorizon, skippedTables, List.of(), sink);
+        return writeCatchUp(view, from.horizon(), skippedTables, List.of(), builder);
     }
 
     /** Returns whether, at the head, the row is in the office's slice and has not changed after {@code horizon}. */

@@ -49,7 +49,9 @@ public final class PastSliceScanner implements DifferenceSink {
             ledger.detachView(view);
             scanner.scanLostKeys();
             for (int table = 0; table < view.getSchema().tables().size(); table++) {
-                scanner.scanTable(view, table);
+                if (ledger.hadTable(table, horizon)) {
+                    scanner.scanTable(view, table);
+                }
             }
             return true;
         }

@@ -5,18 +5,25 @@ import dev.slicerelay.store.RowImages;
 import java.util.BitSet;
 import java.util.List;
 
-/** Writes the difference between a recent horizon and a {@link SliceView}, across conversions of tables and without a scan. */
+/** Writes the difference between a recent horizon and a {@link SliceView}, across changes of the definition and without a scan. */
 final class RecentCatchUp {
     /** Replaces the address of a version in an earlier layout, which must not be read. */
     private static final long UNCONVERTED = -1;
 
     private final SliceView view;
+    private final TableIndexes tableIndexes;
     private final List<Slices.LayoutHorizons> layouts;
     private final BitSet skippedTables;
     private final DifferenceSink sink;
 
-    RecentCatchUp(SliceView view, List<Slices.LayoutHorizons> layouts, BitSet skippedTables, DifferenceSink sink) {
+    RecentCatchUp(
+            SliceView view,
+            TableIndexes tableIndexes,
+            List<Slices.LayoutHorizons> layouts,
+            BitSet skippedTables,
+            DifferenceSink sink) {
         this.view = view;
+        this.tableIndexes = tableIndexes;
         this.layouts = layouts;
         this.skippedTables = skippedTables;
         this.sink = sink;
@@ -24,11 +31,12 @@ final class RecentCatchUp {
 
     /** {@code changes} must end at the view's horizon. The sink gets old addresses, which the caller must keep readable. */
     void writeDifference(RecentChanges changes) {
-        changes.scanNetChanges((table, row, oldAddress, firstHorizon, newAddress, lastHorizon) -> {
-            if (!skippedTables.get(table)) {
+        changes.scanNetChanges((last, oldAddress, firstHorizon, newAddress, lastHorizon) -> {
+            int table = tableIndexes.findIndex(last.getTableId());
+            if (table != Slices.NOT_FOUND && !skippedTables.get(table)) {
                 writeChange(
                         table,
-                        row,
+                        last.getRow(),
                         markUnconverted(table, oldAddress, firstHorizon),
                         markUnconverted(table, newAddress, lastHorizon));
             }

@@ -98,7 +98,8 @@ public final class RecentChanges implements AutoCloseable {
         }
         BatchMerger.mergeBatches(
                 cursors,
-                (table, row, oldAddress, _, newAddress, _) -> builder.changeRow(table, row, oldAddress, newAddress));
+                (last, oldAddress, _, newAddress, _) ->
+                        builder.changeRow(last.getTable(), last.getRow(), oldAddress, newAddress));
     }
 
     @Override

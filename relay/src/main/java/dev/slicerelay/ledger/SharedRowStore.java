@@ -71,7 +71,8 @@ final class SharedRowStore {
         for (int fromEntry = 0; changes.countEntries(slot) >= minRowCount && fromEntry < changes.size(); ) {
             int table = changes.getTable(fromEntry);
             int length = Math.min(
-                    MAX_RANGE_LENGTH, changes.findEntry(fromEntry, ChangeSet.packRow(table + 1, 0)) - fromEntry);
+                    MAX_RANGE_LENGTH,
+                    changes.findEntry(fromEntry, ChangeSet.packRow(changes.getTableId(fromEntry) + 1, 0)) - fromEntry);
             SharedRows.Range range =
                     new SharedRows.Range(batch.getPosition().horizon(), table, fromEntry, fromEntry + length);
             SharedSelection selection =

@@ -11,8 +11,6 @@ import dev.slicerelay.closure.Mirror;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
-import dev.slicerelay.ledger.StoreSummary;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
@@ -24,7 +22,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
@@ -56,9 +53,6 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
 
-    /** The store that the rebuild in progress replaces, if a change of the definition caused it. */
-    private @Nullable StoreSummary previousStore;
-
     private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable Mirror mirror;
     private volatile @Nullable Contents contents;
@@ -85,26 +79,17 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Restores the last checkpoint of {@code definition} and returns its position, or {@link Position#NONE} without one. */
     public Position openCheckpoint(Definition definition) {
         close();
-        mirror = Mirror.open(storeDirectory, definition).orElse(null);
+        mirror = Mirror.readCheckpointDefinitionId(storeDirectory)
+                .filter(id -> id == definition.id())
+                .flatMap(_ -> Mirror.open(storeDirectory, definition))
+                .orElse(null);
         return mirror == null ? Position.NONE : publishContents().ledger().getHead();
     }
 
     @Override
     public void beginRebuild(Definition definition) {
-        Mirror previous = mirror;
-        boolean isDefinitionChange =
-                previous != null && previous.getDefinition().id() != definition.id();
-        hub.detachLedger("the relay is rebuilding its store from the source");
 
-        Contents current = contents;
-        if (!isDefinitionChange) {
-            // The previous attempt may have failed for lack of the disk space that the summary takes.
-            discardPreviousStore();
-        } else if (current != null && !lock.isWriteLocked()) {
-            runOptionalStep(
-                    "Summarizing the store",
-                    () -> previousStore = current.ledger().summarizeStore());
-        }
+        hub.detachLedger("the relay is rebuilding its store from the source");
         closeStore();
         loadedRowCount.reset();
         blockedReason = "";
@@ -136,31 +121,33 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public boolean canPrepare(Definition next) {
-        return next.hasSameGraph(requireNonNull(mirror).getDefinition());
+        return requireNonNull(mirror).canPrepare(next);
     }
 
     @Override
     public boolean needsPreparation(Definition next) {
-        return false;
+        return requireNonNull(mirror).needsPreparation(next);
     }
 
     @Override
     public BitSet prepareDefinition(Definition next) {
-        throw new UnsupportedOperationException();
+        return requireNonNull(mirror).prepareDefinition(next);
     }
 
     @Override
     public void loadPendingRows(int table, List<byte[]> images) {
-        throw new UnsupportedOperationException();
+        requireNonNull(mirror).loadPendingRows(table, 0, images);
     }
 
     @Override
     public double advancePreparation() {
-        throw new UnsupportedOperationException();
+        return requireNonNull(mirror).advancePreparation(lock.writeLock());
     }
 
     @Override
-    public void abandonPreparation() {}
+    public void abandonPreparation() {
+        requireNonNull(mirror).abandonPreparation();
+    }
 
     @Override
     public void changeDefinition(Definition definition) {
@@ -265,27 +252,6 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void close() {
         hub.detachLedger("the relay has closed its store");
         closeStore();
-        discardPreviousStore();
-    }
-
-    private void discardPreviousStore() {
-        try (StoreSummary _ = previousStore) {
-            previousStore = null;
-        }
-    }
-
-    /** Runs a step without which offices are compared instead, so that a full disk or damage does not stop a rebuild. */
-    private void runOptionalStep(String description, Runnable step) {
-        long startNanos = options.nanoClock().getAsLong();
-        try {
-            step.run();
-            LOG.info(
-                    "{} took {} ms",
-                    description,
-                    TimeUnit.NANOSECONDS.toMillis(options.nanoClock().getAsLong() - startNanos));
-        } catch (UncheckedIOException | MalformedDataException | IllegalStateException e) {
-            LOG.warn("{} failed, so offices will be reconciled: {}", description, e.toString());
-        }
     }
 
     private void closeStore() {
@@ -320,11 +286,6 @@ public final class Replica implements ChangeSink, AutoCloseable {
                     loaded, loaded.getStoreId(), loaded.getPosition(), lock.readLock(), ledgerDirectory, options);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the ledger in " + ledgerDirectory, e);
-        }
-        StoreSummary previous = previousStore;
-        if (previous != null) {
-            runOptionalStep("Comparing the store with the previous one", () -> ledger.continueFrom(previous));
-            discardPreviousStore();
         }
         Contents published = new Contents(loaded, ledger, lock.readLock());
         contents = published;

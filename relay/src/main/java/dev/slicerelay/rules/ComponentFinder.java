@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** Finds the strongly connected components of a directed graph. */
-final class ComponentFinder<T> {
+public final class ComponentFinder<T> {
     private final Function<T, List<T>> getSuccessors;
     private final Map<T, Integer> lowLinks = new HashMap<>();
     private final List<T> stack = new ArrayList<>();
@@ -19,7 +19,7 @@ final class ComponentFinder<T> {
     }
 
     /** Returns the strongly connected components reachable from {@code roots}, successors first (Tarjan's algorithm). */
-    static <T> List<List<T>> findComponents(Collection<T> roots, Function<T, List<T>> getSuccessors) {
+    public static <T> List<List<T>> findComponents(Collection<T> roots, Function<T, List<T>> getSuccessors) {
         ComponentFinder<T> finder = new ComponentFinder<>(getSuccessors);
         roots.forEach(finder::visitNode);
         return finder.components;

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,22 +33,25 @@ final class Checkpointer implements AutoCloseable {
     private static final int FORMAT_VERSION = 6;
 
     private final Path directory;
-    private final PagedMemory memory;
     private final Consumer<MalformedDataException> damageListener;
     private @Nullable Thread thread;
     private @Nullable PageSnapshot snapshot;
+    private volatile boolean isRunning;
 
     // The checkpoint thread owns the next two fields while it runs.
-    private PageTable pageTable = new PageTable(List.of());
+    private PageTable pageTable = PageTable.EMPTY;
     private Map<Path, Integer> syncedLogFiles = Map.of();
 
     /** The log files of the last checkpoint and of the running one. */
     private volatile Set<Path> neededLogFiles = Set.of();
 
-    Checkpointer(Path directory, PagedMemory memory, Consumer<MalformedDataException> damageListener) {
+    Checkpointer(Path directory, Consumer<MalformedDataException> damageListener) {
         this.damageListener = damageListener;
         this.directory = directory;
-        this.memory = memory;
+    }
+
+    boolean isRunning() {
+        return isRunning;
     }
 
     boolean needsFile(Path logFile) {
@@ -59,14 +63,18 @@ final class Checkpointer implements AutoCloseable {
      *
      * @param logFiles the used size of each log file that {@code state} refers to
      */
-    CompletableFuture<Position> startCheckpoint(Position position, byte[] state, Map<Path, Integer> logFiles) {
+    CompletableFuture<Position> startCheckpoint(
+            Position position, byte[] state, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
         ByteWriter manifest = new ByteWriter();
         manifest.writeVarint(FORMAT_VERSION);
         manifest.writeBytes(state);
-        memory.getScalars().forEach(scalar -> manifest.writeSigned(scalar.get()));
-        PageSnapshot pages = new PageSnapshot(
-                memory.getArrays(), snapshot, Runtime.getRuntime().maxMemory() / 8);
+        memories.forEach(memory -> memory.writeState(manifest));
+        List<PagedArray> arrays =
+                memories.stream().flatMap(memory -> memory.getArrays().stream()).toList();
+        PageSnapshot pages =
+                new PageSnapshot(arrays, snapshot, Runtime.getRuntime().maxMemory() / 8);
         snapshot = pages;
+        isRunning = true;
         neededLogFiles = Stream.concat(syncedLogFiles.keySet().stream(), logFiles.keySet().stream())
                 .collect(Collectors.toSet());
         return CompletableFuture.supplyAsync(
@@ -80,6 +88,7 @@ final class Checkpointer implements AutoCloseable {
                     } finally {
                         pages.cancel();
                         neededLogFiles = syncedLogFiles.keySet();
+                        isRunning = false;
                     }
                 },
                 task -> thread = Thread.ofPlatform().name("checkpoint").daemon().start(task));
@@ -126,7 +135,7 @@ final class Checkpointer implements AutoCloseable {
     }
 
     /** Returns the verified manifest. The caller reads the state with {@link ByteReader#readBytes}. */
-    ByteReader readManifest() throws IOException {
+    static ByteReader readManifest(Path directory) throws IOException {
         Path path = directory.resolve(MANIFEST_FILE);
         byte[] bytes = Files.readAllBytes(path);
         ByteReader input = new ByteReader(bytes);
@@ -148,10 +157,11 @@ final class Checkpointer implements AutoCloseable {
     }
 
     /** Loads the memory from the part of the manifest after the state. */
-    void restoreMemory(ByteReader manifest, Map<Path, Integer> logFiles) {
-        memory.getScalars().forEach(scalar -> scalar.set(manifest.readSigned()));
-        pageTable = PageTable.readFrom(manifest);
-        pageTable.loadPages(directory.resolve(PAGE_FILE), memory.getArrays());
+    void restoreMemory(ByteReader manifest, List<PagedMemory> memories, Map<Path, Integer> logFiles) {
+        List<PagedArray> arrays = new ArrayList<>();
+        memories.forEach(memory -> arrays.addAll(memory.readState(manifest)));
+        pageTable = PageTable.readFrom(manifest, arrays);
+        pageTable.loadPages(directory.resolve(PAGE_FILE));
         syncedLogFiles = logFiles;
         neededLogFiles = logFiles.keySet();
     }

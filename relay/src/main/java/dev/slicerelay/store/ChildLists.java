@@ -20,12 +20,20 @@ public final class ChildLists {
     private final PagedArray nextLinks;
     private final PagedArray backLinks;
 
-    /** Creates empty lists. An id of {@code values} is in use while its list is not empty. */
-    public ChildLists(PagedMemory memory, KeyIndex values) {
+    public ChildLists(PagedMemory memory) {
         firstLinks = memory.createArray();
         nextLinks = memory.createArray();
         backLinks = memory.createArray();
-        values.addUseMarker(firstLinks);
+    }
+
+    /** Returns the argument of {@link KeyIndex#addUseMarker} that keeps a value in use while its list is not empty. */
+    public PagedArray getUseMarker() {
+        return firstLinks;
+    }
+
+    /** Returns the first child of {@code value}, or {@link KeyIndex#NOT_FOUND}. */
+    public int getFirstChild(int value) {
+        return firstLinks.getInt(value) - 1;
     }
 
     /** Allocates the links of the children below {@code childLimit}. */

@@ -31,28 +31,28 @@ public final class KeyIndex {
 
     private final int owner;
     private final ImageLog log;
-    private final UnaryOperator<byte[]> keyExtractor;
+
     private final IntConsumer retirementQueue;
     private final HashChains chains;
     private final PagedArray entries;
     private final Scalar rowCount;
     private final Scalar hasInexactHashes;
     private final List<PagedArray> useMarkers = new ArrayList<>();
+    private UnaryOperator<byte[]> keyExtractor = UnaryOperator.identity();
 
-    KeyIndex(
-            int owner,
-            PagedMemory memory,
-            ImageLog log,
-            UnaryOperator<byte[]> keyExtractor,
-            IntConsumer retirementQueue) {
+    KeyIndex(int owner, PagedMemory memory, ImageLog log, IntConsumer retirementQueue) {
         this.owner = owner;
         this.log = log;
-        this.keyExtractor = keyExtractor;
         this.retirementQueue = retirementQueue;
         chains = new HashChains(memory);
         entries = memory.createArray();
         rowCount = memory.createScalar();
         hasInexactHashes = memory.createScalar();
+    }
+
+    /** Sets the thread-safe function from a row image to its key, before any row is read. */
+    public void setKeyExtractor(UnaryOperator<byte[]> extractor) {
+        keyExtractor = extractor;
     }
 
     /** Returns 32 bits of hash, and {@link #INEXACT_HASH} unless the key is the canonical image of one int. */
@@ -257,6 +257,35 @@ public final class KeyIndex {
         useMarkers.add(array);
     }
 
+    public void removeUseMarker(PagedArray array) {
+        useMarkers.remove(array);
+    }
+
+    private boolean isUsed(int id) {
+        for (PagedArray marker : useMarkers) {
+            if (marker.getInt(id) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Retires the ids in [fromId, toId) that have no row and are not in use, as after {@link #removeUseMarker}. */
+    void retireUnusedIds(int fromId, int toId) {
+        for (int id = fromId; id < toId; id++) {
+            long entry = entries.getLong(id);
+            if (entry != 0 && (entry & (HAS_ROW | QUEUED)) == 0 && !isUsed(id)) {
+                retireId(id);
+            }
+        }
+    }
+
+    /** Makes the id's record garbage, in an index that gets no more look-ups. */
+    void discardRecord(int id) {
+        replaceAddress(id, 0);
+        entries.setLong(id, 0);
+    }
+
     /** Frees the id once the committed horizon is released, unless it then has a row or is in use. */
     public void retireId(int id) {
         long entry = entries.getLong(id);
@@ -273,10 +302,8 @@ public final class KeyIndex {
     void reclaimId(int id) {
         long entry = entries.getLong(id);
         entries.setLong(id, entry & ~(QUEUED | REQUEUE));
-        for (PagedArray marker : useMarkers) {
-            if (marker.getInt(id) != 0) {
-                return;
-            }
+        if (entry == 0 || isUsed(id)) {
+            return;
         }
         if ((entry & (HAS_ROW | REQUEUE)) != 0) {
             retireId(id);

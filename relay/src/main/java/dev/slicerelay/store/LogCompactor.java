@@ -15,14 +15,14 @@ final class LogCompactor {
     private static final int MIN_STEP_BYTES = 128 << 10;
 
     private final ImageLog log;
-    private final List<KeyIndex> indexes;
+    private final RegionDirectory regions;
     private @Nullable LogSegment segment;
     private int offset;
     private long scannedBytes;
 
-    LogCompactor(ImageLog log, List<KeyIndex> indexes) {
+    LogCompactor(ImageLog log, RegionDirectory regions) {
         this.log = log;
-        this.indexes = indexes;
+        this.regions = regions;
     }
 
     /** Does a part of the outstanding work, so that a large batch is paid for over several commits. */
@@ -44,7 +44,10 @@ final class LogCompactor {
             long discardedBefore = log.getDiscardedBytes();
             long address = ImageLog.toAddress(segment, offset);
             LogRecord record = log.readRecord(address);
-            indexes.get(record.owner()).relocateRecord(address, record);
+            KeyIndex index = regions.findIndex(record.owner());
+            if (index != null) {
+                index.relocateRecord(address, record);
+            }
             int frameBytes = segment.getFrameBytes(offset);
             offset += frameBytes;
             // The copy that a relocation leaves behind creates no further work.

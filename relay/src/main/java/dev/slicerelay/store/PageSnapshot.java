@@ -1,5 +1,7 @@
 package dev.slicerelay.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -9,11 +11,13 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +64,26 @@ final class PageSnapshot {
         rewatchedPages = arrays.stream().map(_ -> new BitSet()).toList();
         includedPages = new boolean[arrays.size()][];
         Arrays.setAll(includedPages, array -> arrays.get(array).takeDirtyPages(page -> preservePage(array, page)));
-        for (int array = 0; previous != null && array < includedPages.length; array++) {
-            for (int page = 0; page < previous.includedPages[array].length; page++) {
-                includedPages[array][page] |= previous.isCommitted
+        if (previous != null) {
+            includeUnsavedPages(previous);
+        }
+        pendingPages = Arrays.stream(includedPages).map(boolean[]::clone).toArray(boolean[][]::new);
+    }
+
+    /** The two snapshots have different arrays if regions were created or freed between them. */
+    private void includeUnsavedPages(PageSnapshot previous) {
+        Map<PagedArray, boolean[]> pagesByArray = new HashMap<>();
+        for (int array = 0; array < arrays.size(); array++) {
+            pagesByArray.put(arrays.get(array), includedPages[array]);
+        }
+        for (int array = 0; array < previous.arrays.size(); array++) {
+            boolean[] pages = pagesByArray.get(previous.arrays.get(array));
+            for (int page = 0; pages != null && page < previous.includedPages[array].length; page++) {
+                pages[page] |= previous.isCommitted
                         ? previous.rewatchedPages.get(array).get(page)
                         : previous.includedPages[array][page];
             }
         }
-        pendingPages = Arrays.stream(includedPages).map(boolean[]::clone).toArray(boolean[][]::new);
     }
 
     void markCommitted() {
@@ -155,12 +171,10 @@ final class PageSnapshot {
 
     /** Durably writes the pages to frames that {@code previous} does not use, and returns the table of all pages. */
     PageTable writePages(Path path, PageTable previous) throws IOException {
-        List<long[]> locations = new ArrayList<>();
+        Map<PagedArray, long[]> locations = new LinkedHashMap<>();
         for (int array = 0; array < pendingPages.length; array++) {
-            long[] pages = previous.locations().isEmpty()
-                    ? new long[0]
-                    : previous.locations().get(array);
-            locations.add(Arrays.copyOf(pages, pendingPages[array].length));
+            long[] pages = previous.locations().getOrDefault(arrays.get(array), new long[0]);
+            locations.put(arrays.get(array), Arrays.copyOf(pages, pendingPages[array].length));
         }
         BitSet usedFrames = previous.getUsedFrames();
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -174,7 +188,8 @@ final class PageSnapshot {
                     file.seek((long) frame * PagedArray.PAGE_BYTES);
                 }
                 run.writeRaw(copy.bytes(), 0, PagedArray.PAGE_BYTES);
-                locations.get(copy.array())[copy.page()] = PageTable.toLocation(frame, ByteBuffer.wrap(copy.bytes()));
+                requireNonNull(locations.get(arrays.get(copy.array())))[copy.page()] =
+                        PageTable.toLocation(frame, ByteBuffer.wrap(copy.bytes()));
                 nextFrame = frame + 1;
             }
             file.write(run.getArray(), 0, run.size());

@@ -10,16 +10,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
  * Locates the pages of one checkpoint in the page file. A location is the page's frame number plus one in the high half
  * and its CRC-32C in the low half, or 0 for a page of zeros.
  *
- * @param locations indexed by array and page
+ * @param locations by array, in the order of the manifest, and by page
  */
-record PageTable(List<long[]> locations) {
+record PageTable(Map<PagedArray, long[]> locations) {
+    static final PageTable EMPTY = new PageTable(Map.of());
+
     private static final int FRAMES_PER_TASK = 8192;
 
     static long toLocation(int frame, ByteBuffer page) {
@@ -32,16 +36,18 @@ record PageTable(List<long[]> locations) {
         return (int) (location >>> 32) - 1;
     }
 
-    static PageTable readFrom(ByteReader input) {
-        return new PageTable(input.readList(() -> {
+    static PageTable readFrom(ByteReader input, List<PagedArray> arrays) {
+        Map<PagedArray, long[]> locations = new LinkedHashMap<>();
+        for (PagedArray array : arrays) {
             long[] pages = new long[input.readLength()];
             Arrays.setAll(pages, page -> input.readFixedLong());
-            return pages;
-        }));
+            locations.put(array, pages);
+        }
+        return new PageTable(locations);
     }
 
     void writeTo(ByteWriter output) {
-        output.writeList(locations, pages -> {
+        locations.values().forEach(pages -> {
             output.writeVarint(pages.length);
             Arrays.stream(pages).forEach(output::writeFixedLong);
         });
@@ -49,23 +55,21 @@ record PageTable(List<long[]> locations) {
 
     BitSet getUsedFrames() {
         BitSet frames = new BitSet();
-        locations.stream()
+        locations.values().stream()
                 .flatMapToLong(Arrays::stream)
                 .filter(location -> location != 0)
                 .forEach(location -> frames.set(getFrame(location)));
         return frames;
     }
 
-    /** Fills empty arrays from the page file, which parallel tasks read in file order. */
-    void loadPages(Path file, List<PagedArray> arrays) {
-        if (arrays.size() != locations.size()) {
-            throw new MalformedDataException(
-                    "checkpoint has " + locations.size() + " arrays, expected " + arrays.size());
-        }
+    /** Fills the empty arrays from the page file, which parallel tasks read in file order. */
+    void loadPages(Path file) {
+        List<PagedArray> arrays = List.copyOf(locations.keySet());
+        List<long[]> pagesByArray = List.copyOf(locations.values());
         long[] pagesByFrame = new long[getUsedFrames().length()];
         Arrays.fill(pagesByFrame, -1);
         ParallelTasks.runTasks(arrays.size(), array -> {
-            long[] pages = locations.get(array);
+            long[] pages = pagesByArray.get(array);
             arrays.get(array).reserveBytes((long) pages.length * PagedArray.PAGE_BYTES);
             for (int page = 0; page < pages.length; page++) {
                 if (pages[page] != 0) {
@@ -82,7 +86,7 @@ record PageTable(List<long[]> locations) {
                         int page = (int) pagesByFrame[frame];
                         readPage(
                                 channel,
-                                locations.get(array)[page],
+                                pagesByArray.get(array)[page],
                                 arrays.get(array).getPage(page).asByteBuffer());
                     }
                 }

@@ -1,14 +1,18 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.ByteWriter;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
- * Owns the off-heap state that a checkpoint saves. Arrays and scalars are identified by their creation order, so the code
- * that creates them must be deterministic, and changing it changes the format version.
+ * Off-heap arrays and scalars that a checkpoint saves and that are freed together. They are identified by their creation
+ * order, so the code that creates them must be deterministic, and changing it changes the format version. After a restore,
+ * creating one returns it with its saved content.
  */
 public final class PagedMemory implements AutoCloseable {
     private static final long MAX_SLAB_BYTES = 4 << 20;
@@ -18,15 +22,30 @@ public final class PagedMemory implements AutoCloseable {
     private final List<Scalar> scalars = new ArrayList<>();
     private final AtomicLong allocatedBytes = new AtomicLong();
     private MemorySegment slab = MemorySegment.NULL;
+    private int createdArrayCount;
+    private int createdScalarCount;
 
     public PagedArray createArray() {
-        arrays.add(new PagedArray(this));
-        return arrays.getLast();
+        return getArray(createdArrayCount++);
     }
 
     public Scalar createScalar() {
-        scalars.add(new Scalar());
-        return scalars.getLast();
+        return getScalar(createdScalarCount++);
+    }
+
+    /** Returns the array that has or will get {@code index} in the creation order. */
+    public PagedArray getArray(int index) {
+        while (arrays.size() <= index) {
+            arrays.add(new PagedArray(this));
+        }
+        return arrays.get(index);
+    }
+
+    private Scalar getScalar(int index) {
+        while (scalars.size() <= index) {
+            scalars.add(new Scalar());
+        }
+        return scalars.get(index);
     }
 
     public long getAllocatedBytes() {
@@ -37,8 +56,16 @@ public final class PagedMemory implements AutoCloseable {
         return arrays;
     }
 
-    List<Scalar> getScalars() {
-        return scalars;
+    /** Writes the scalars and the number of arrays. */
+    void writeState(ByteWriter output) {
+        output.writeList(scalars, scalar -> output.writeSigned(scalar.get()));
+        output.writeVarint(arrays.size());
+    }
+
+    /** Restores the scalars, and returns the arrays that the checkpoint has. */
+    List<PagedArray> readState(ByteReader input) {
+        IntStream.range(0, input.readLength()).forEach(index -> getScalar(index).set(input.readSigned()));
+        return IntStream.range(0, input.readLength()).mapToObj(this::getArray).toList();
     }
 
     /** Returns zeroed memory. Thread-safe. */
@@ -51,7 +78,8 @@ public final class PagedMemory implements AutoCloseable {
                 if (byteCount > PagedArray.CHUNK_BYTES) {
                     return allocateSlab(byteCount);
                 }
-                slab = allocateSlab(Math.clamp(getAllocatedBytes() / 16, byteCount, MAX_SLAB_BYTES));
+                long slabBytes = Long.highestOneBit(getAllocatedBytes() / 32);
+                slab = allocateSlab(Math.clamp(slabBytes, byteCount, MAX_SLAB_BYTES));
             }
             MemorySegment result = slab.asSlice(0, byteCount);
             slab = slab.asSlice(byteCount);
@@ -67,6 +95,9 @@ public final class PagedMemory implements AutoCloseable {
     /** Frees the memory. Any later access to it fails with {@link IllegalStateException}. */
     @Override
     public void close() {
-        arena.close();
+        // Closing a shared arena briefly stops every thread, and a schema can have thousands of empty regions.
+        if (getAllocatedBytes() > 0) {
+            arena.close();
+        }
     }
 }

@@ -135,6 +135,15 @@ public final class SetMultisets {
         return handle;
     }
 
+    /** Frees a multiset without reading its sets. */
+    void freeMultiset(int handle) {
+        if (hasCounters(handle)) {
+            counters.freeBlock(handle);
+        } else if (handle > 0) {
+            allocator.freeBlock(handle, (1 + heap.getInt(handle, 0)) * Integer.BYTES);
+        }
+    }
+
     /** Returns whether {@link #replaceSet} reads the members of its sets for this multiset. */
     public boolean hasCounters(int handle) {
         return handle > 0 && heap.getInt(handle, 0) < 0;

@@ -47,7 +47,7 @@ final class SlotCounters {
     int replaceSet(int block, int removedSet, int addedSet) {
         int growth = Boolean.compare(addedSet != SetMultisets.NO_SET, removedSet != SetMultisets.NO_SET);
         if (growth != 0 && heap.addInt(block, SET_COUNT, growth) == 0) {
-            allocator.freeBlock(block, getByteCount(block));
+            freeBlock(block);
             return 0;
         }
         int allGrowth = Boolean.compare(addedSet == OfficeSets.ALL, removedSet == OfficeSets.ALL);
@@ -56,6 +56,10 @@ final class SlotCounters {
         }
         delta.compareSets(sets, removedSet, addedSet);
         return delta.hasChanges() ? applyDelta(block) : block;
+    }
+
+    void freeBlock(int block) {
+        allocator.freeBlock(block, getByteCount(block));
     }
 
     /** Increments the gained slots and decrements the lost ones in one ripple-carry pass. */
@@ -128,7 +132,7 @@ final class SlotCounters {
                     getPlaneOffset(oldChunk, oldBlock, plane, oldWordCount),
                     oldWordCount * Long.BYTES);
         }
-        allocator.freeBlock(oldBlock, getByteCount(oldBlock));
+        freeBlock(oldBlock);
         return block;
     }
 

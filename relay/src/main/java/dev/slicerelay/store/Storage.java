@@ -15,9 +15,9 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,24 +35,23 @@ public final class Storage implements AutoCloseable {
     private final WorkerPool workers = new WorkerPool(memory, sets);
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
-    private final List<KeyIndex> indexes = new ArrayList<>();
+    private final RegionDirectory regions =
+            new RegionDirectory(memory, sets, workers.getWriter().multisets(), this::createIndex);
     private final Deque<LogSegment> compactedSegments = new ArrayDeque<>();
     private final List<Path> releasedFiles = new ArrayList<>();
     private final ImageLog log;
     private final LogCompactor compactor;
     private final Checkpointer checkpointer;
     private volatile Position position = Position.NONE;
-    private long definitionId;
     private long graphHorizon;
     private long newlyRetiredIdCount;
 
     /** Creates an empty store without touching {@code directory}. {@link #initialize} or {@link #restore} follows. */
-    public Storage(Path directory, long definitionId) {
+    public Storage(Path directory) {
         this.directory = directory;
-        this.definitionId = definitionId;
         log = new ImageLog(directory);
-        compactor = new LogCompactor(log, indexes);
-        checkpointer = new Checkpointer(directory, memory, log::recordDamage);
+        compactor = new LogCompactor(log, regions);
+        checkpointer = new Checkpointer(directory, log::recordDamage);
     }
 
     /** Deletes any store in the directory. Files that no store wrote stay. */
@@ -69,30 +68,49 @@ public final class Storage implements AutoCloseable {
     }
 
     /**
-     * Loads the last checkpoint, after all arrays and indexes have been created.
+     * Loads the last checkpoint, unless it is absent or damaged or {@code isUsable} rejects it; the store must then be closed.
      *
-     * @param stateReader reads what the writer passed to {@link #startCheckpoint} wrote
-     * @return false if the checkpoint is absent, damaged or of another definition; the store must then be closed
+     * @return the state that was passed to {@link #startCheckpoint}, which {@code isUsable} also gets
      */
-    public boolean restore(Consumer<ByteReader> stateReader) {
-        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))) {
-            return false;
-        }
-        try {
-            ByteReader manifest = checkpointer.readManifest();
-            ByteReader state = new ByteReader(manifest.readBytes());
-            if (state.readFixedLong() != definitionId) {
-                return false;
+    public Optional<byte[]> restore(Predicate<byte[]> isUsable) {
+        return readCheckpoint(directory, (ownerState, state, manifest) -> {
+            if (!isUsable.test(ownerState)) {
+                return Optional.empty();
             }
             position = new Position(state.readFixedLong(), state.readFixedLong(), state.readFixedLong());
-            checkpointer.restoreMemory(manifest, log.readState(state));
-            stateReader.accept(state);
+            regions.readState(state);
+            checkpointer.restoreMemory(manifest, listMemories(), log.readState(state));
             deleteUnneededFiles();
-            return true;
+            return Optional.of(ownerState);
+        });
+    }
+
+    /** Returns what {@link #restore} would, without loading the store. */
+    public static Optional<byte[]> readOwnerState(Path directory) {
+        return readCheckpoint(directory, (ownerState, _, _) -> Optional.of(ownerState));
+    }
+
+    @FunctionalInterface
+    private interface CheckpointReader {
+        Optional<byte[]> readCheckpoint(byte[] ownerState, ByteReader state, ByteReader manifest) throws IOException;
+    }
+
+    private static Optional<byte[]> readCheckpoint(Path directory, CheckpointReader reader) {
+        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))) {
+            return Optional.empty();
+        }
+        try {
+            ByteReader manifest = Checkpointer.readManifest(directory);
+            ByteReader state = new ByteReader(manifest.readBytes());
+            return reader.readCheckpoint(state.readBytes(), state, manifest);
         } catch (IOException | UncheckedIOException | MalformedDataException e) {
             LOG.warn("The checkpoint in {} is unusable: {}", directory, e.toString());
-            return false;
+            return Optional.empty();
         }
+    }
+
+    private List<PagedMemory> listMemories() {
+        return Stream.concat(Stream.of(memory), regions.listMemories().stream()).toList();
     }
 
     private void deleteUnneededFiles() throws IOException {
@@ -109,41 +127,45 @@ public final class Storage implements AutoCloseable {
     }
 
     /** Starts a checkpoint of the committed state. No batch and no other checkpoint may be in progress. */
-    public CompletableFuture<Position> startCheckpoint(Consumer<ByteWriter> stateWriter) {
+    public CompletableFuture<Position> startCheckpoint(byte[] ownerState) {
         workers.flushAllocators();
+        log.flushBuffer();
         ByteWriter state = new ByteWriter();
-        LongStream.of(definitionId, position.epoch(), position.horizon(), position.createdMicros())
+        state.writeBytes(ownerState);
+        LongStream.of(position.epoch(), position.horizon(), position.createdMicros())
                 .forEach(state::writeFixedLong);
+        regions.writeState(state);
         Map<Path, Integer> logFiles = log.writeState(state);
-        stateWriter.accept(state);
-        return checkpointer.startCheckpoint(position, state.toByteArray(), logFiles);
+        return checkpointer.startCheckpoint(position, state.toByteArray(), listMemories(), logFiles);
     }
 
-    /** Creates an index. {@code keyExtractor} is a thread-safe function from a row image to its key. */
-    public KeyIndex createIndex(UnaryOperator<byte[]> keyExtractor) {
-        int owner = indexes.size();
-        indexes.add(new KeyIndex(owner, memory, log, keyExtractor, id -> {
-            retiredIds.addItem(((long) owner << 32) | id, position.horizon());
+    private KeyIndex createIndex(Region region) {
+        return new KeyIndex(region.getId(), region.getMemory(), log, id -> {
+            retiredIds.addItem(((long) region.getId() << 32) | id, position.horizon());
             newlyRetiredIdCount++;
-        }));
-        return indexes.getLast();
+        });
     }
 
-    /** Sets the definition id of later checkpoints. */
-    public void setDefinitionId(long definitionId) {
-        this.definitionId = definitionId;
+    private void reclaimId(long regionAndId) {
+        KeyIndex index = regions.findIndex((int) (regionAndId >>> 32));
+        if (index != null) {
+            index.reclaimId((int) regionAndId);
+        }
     }
 
     public SpillArray createSpillArray() {
         return new SpillArray(directory);
     }
 
-    /** Ends a batch. Readers of the indexes must be excluded, because it also frees ids and relocates images. */
-    public void commitBatch(Position newPosition) {
-        retiredIds.drainItems(
-                graphHorizon,
-                MIN_RECLAIMED_IDS + 2 * newlyRetiredIdCount,
-                item -> indexes.get((int) (item >>> 32)).reclaimId((int) item));
+    /**
+     * Ends a batch. Readers of the indexes must be excluded, because it also frees ids and relocates images.
+     *
+     * @param freesIds false while the use markers of some index are incomplete
+     */
+    public void commitBatch(Position newPosition, boolean freesIds) {
+        if (freesIds) {
+            retiredIds.drainItems(graphHorizon, MIN_RECLAIMED_IDS + 2 * newlyRetiredIdCount, this::reclaimId);
+        }
         newlyRetiredIdCount = 0;
 
         compactor.runStep(segment -> {
@@ -160,6 +182,10 @@ public final class Storage implements AutoCloseable {
     public void releaseHorizons(long newGraphHorizon, long imageHorizon) {
         log.requireUndamaged();
         graphHorizon = Math.min(newGraphHorizon, position.horizon());
+        regions.runReleaseStep();
+        if (!checkpointer.isRunning()) {
+            regions.freeReleasedRegions();
+        }
         sets.reclaimSets();
 
         // Unmapping and deleting a segment take milliseconds, so a backlog is spread over several calls.
@@ -193,8 +219,13 @@ public final class Storage implements AutoCloseable {
         return storeId.get();
     }
 
-    public PagedMemory getMemory() {
-        return memory;
+    public RegionDirectory getRegions() {
+        return regions;
+    }
+
+    /** Returns the allocated off-heap memory. Thread-safe. */
+    public long getAllocatedBytes() {
+        return memory.getAllocatedBytes() + regions.getAllocatedBytes();
     }
 
     /** Returns the images in the tables' current layouts. */
@@ -218,6 +249,7 @@ public final class Storage implements AutoCloseable {
     @Override
     public void close() {
         checkpointer.close();
+        regions.listMemories().forEach(PagedMemory::close);
         try (memory) {
             log.close();
         }

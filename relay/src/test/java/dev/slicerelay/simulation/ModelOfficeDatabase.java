@@ -154,9 +154,7 @@ final class ModelOfficeDatabase implements OfficeDatabase {
                                 .anyMatch(table -> !schema.getTable(table)
                                         .hasSameLayout(getLocalSchema().getTable(table))),
                 CoveragePoint.COLUMN_CHANGE_WITHOUT_COMPARISON);
-        environment.recordCoverageIf(
-                !wasInspected && !changes.isEmpty() && checker.isGraphChange(from, to.get()),
-                CoveragePoint.REBUILD_WITHOUT_COMPARISON);
+
         wasInspected = false;
         state = new OfficeState(to.get(), schema, rows, editedKeys);
         backups.add(state);

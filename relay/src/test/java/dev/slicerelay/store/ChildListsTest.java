@@ -2,15 +2,12 @@ package dev.slicerelay.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,13 +16,13 @@ class ChildListsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 8, 150})
-    void listsFollowRandomMoves(int valueCount, @TempDir Path directory) {
+    void listsFollowRandomMoves(int valueCount) {
         Random random = new Random(valueCount);
         List<List<Integer>> expected =
                 Stream.<List<Integer>>generate(ArrayList::new).limit(valueCount).toList();
         Map<Integer, Integer> valuesByChild = new HashMap<>();
-        try (Storage storage = new Storage(directory, 0)) {
-            ChildLists lists = new ChildLists(storage.getMemory(), storage.createIndex(UnaryOperator.identity()));
+        try (PagedMemory memory = new PagedMemory()) {
+            ChildLists lists = new ChildLists(memory);
             for (int step = 0; step < 20_000; step++) {
                 Integer child = random.nextInt(CHILD_COUNT);
                 Integer value = valuesByChild.remove(child);

@@ -1,12 +1,13 @@
 package dev.slicerelay.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -47,7 +48,7 @@ class PageSnapshotTest {
             IntStream.range(0, batch == 50 ? 3000 : 0).forEach(this::writeWord);
             first.compactCopies();
         }
-        PageTable table = first.writePages(directory.resolve("pages"), new PageTable(List.of()));
+        PageTable table = first.writePages(directory.resolve("pages"), PageTable.EMPTY);
         first.markCommitted();
         assertThat(Arrays.mismatch(readWords(table), firstWords)).isNegative();
 
@@ -60,12 +61,11 @@ class PageSnapshotTest {
     void failsInsteadOfBlockingTheWriter() throws IOException {
         PageSnapshot first = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT);
         IntStream.range(0, WORD_COUNT / 2).forEach(this::writeWord);
-        assertThatThrownBy(() -> first.writePages(directory.resolve("pages"), new PageTable(List.of())))
+        assertThatThrownBy(() -> first.writePages(directory.resolve("pages"), PageTable.EMPTY))
                 .hasMessageContaining("faster than");
 
         PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT);
-        assertThat(Arrays.mismatch(
-                        readWords(second.writePages(directory.resolve("pages"), new PageTable(List.of()))), words))
+        assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), PageTable.EMPTY)), words))
                 .isNegative();
     }
 
@@ -77,7 +77,8 @@ class PageSnapshotTest {
     private long[] readWords(PageTable table) {
         try (PagedMemory restoredMemory = new PagedMemory()) {
             PagedArray restored = restoredMemory.createArray();
-            table.loadPages(directory.resolve("pages"), List.of(restored));
+            new PageTable(Map.of(restored, requireNonNull(table.locations().get(array))))
+                    .loadPages(directory.resolve("pages"));
             return LongStream.range(0, WORD_COUNT).map(restored::getLong).toArray();
         }
     }

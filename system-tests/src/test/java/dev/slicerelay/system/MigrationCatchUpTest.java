@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Offices that are caught up across rebuilds and changes of type, where the relay infers what their migrations store. */
+/** Offices that are caught up across changes of foreign keys and changes of type, where the relay infers what their migrations store. */
 final class MigrationCatchUpTest {
     @RegisterExtension
     final SchemaChangeFixture fixture = new SchemaChangeFixture();
@@ -19,7 +19,7 @@ final class MigrationCatchUpTest {
     private final LocalCluster cluster = fixture.getBase().getCluster();
 
     @Test
-    void officesCrossRebuildsThatAddAndRemoveTables() {
+    void officesCrossAdditionAndRemovalOfTables() {
         fixture.startClusterWithApprovedRegion(1);
         fixture.stopOfflineOffices();
         fixture.applyChanges(
@@ -35,7 +35,7 @@ final class MigrationCatchUpTest {
         fixture.stopOfflineOffices();
         fixture.applyChanges("DROP TABLE region CASCADE; DELETE FROM price WHERE id > 280");
         fixture.catchUpOfflineOffices();
-        assertThat(cluster.getRelays().getFirst().readLog()).contains("Comparing the store with the previous one took");
+        assertThat(cluster.getRelays().getFirst().readLog()).doesNotContain("Rebuilding");
     }
 
     @Test
@@ -66,7 +66,7 @@ final class MigrationCatchUpTest {
     }
 
     @Test
-    void columnThatRebuildAppendedTakesNameOfDroppedColumn() {
+    void columnAddedWithForeignKeyTakesNameOfDroppedColumn() {
         fixture.startClusterWithApprovedRegion(1);
         fixture.stopOfflineOffices();
 
@@ -78,7 +78,7 @@ final class MigrationCatchUpTest {
     }
 
     @Test
-    void parkedRowsSurviveRebuildThatChangesTableIndexes() {
+    void parkedRowsSurviveChangeOfTableIndexes() {
         fixture.startClusterWithApprovedRegion(1);
         for (OfficeProcess office : fixture.getOffices().subList(0, 2)) {
             office.getDatabase().execute("CREATE UNIQUE INDEX local_amount ON price (amount)");
@@ -130,7 +130,7 @@ final class MigrationCatchUpTest {
         fixture.awaitExactSlices("the return of the column");
     }
 
-    /** Conversions and store comparisons work on ranges of 65,536 rows in parallel. */
+    /** Layers are compared on ranges of 65,536 rows in parallel. */
     @Test
     void largeTableSendsOnlyRowsThatDiffer() {
         source.execute("INSERT INTO counter SELECT n, n FROM generate_series(2, 140000) n");

@@ -8,11 +8,12 @@ import java.util.function.UnaryOperator;
 /**
  * Rows of one table in the order of their ids, which the entries of one batch share. Each column is read only when needed.
  *
+ * @param tableId stays valid when the indexes of the tables change
  * @param ids a set of {@link IntSetCodec}
  * @param createdHorizons each as the difference from the previous one, and the first from {@code maxCreatedHorizon}
  * @param keys each with its length; the key of a row that no office lost is empty
  */
-record LoggedRows(int table, long maxCreatedHorizon, LogValue ids, LogValue createdHorizons, LogValue keys) {
+record LoggedRows(int tableId, long maxCreatedHorizon, LogValue ids, LogValue createdHorizons, LogValue keys) {
     /** Stands for the creation or deletion of an office, whose rows are not logged. */
     static final int OFFICE_TOGGLED = -1;
 
@@ -20,7 +21,7 @@ record LoggedRows(int table, long maxCreatedHorizon, LogValue ids, LogValue crea
     @SuppressWarnings("ArrayRecordComponent")
     record MovedRow(int id, long createdHorizon, byte[] key) {}
 
-    static LoggedRows encodeRows(int table, List<MovedRow> rows) {
+    static LoggedRows encodeRows(int tableId, List<MovedRow> rows) {
         long maxCreatedHorizon = 0;
         int[] ids = new int[rows.size()];
         for (int index = 0; index < ids.length; index++) {
@@ -36,7 +37,7 @@ record LoggedRows(int table, long maxCreatedHorizon, LogValue ids, LogValue crea
             keys.writeBytes(row.key());
         }
         return new LoggedRows(
-                table,
+                tableId,
                 maxCreatedHorizon,
                 new LogValue.Inline(IntSetCodec.encodeSet(ids)),
                 new LogValue.Inline(createdHorizons.toByteArray()),
@@ -45,11 +46,11 @@ record LoggedRows(int table, long maxCreatedHorizon, LogValue ids, LogValue crea
 
     LoggedRows mapValues(UnaryOperator<LogValue> mapper) {
         return new LoggedRows(
-                table, maxCreatedHorizon, mapper.apply(ids), mapper.apply(createdHorizons), mapper.apply(keys));
+                tableId, maxCreatedHorizon, mapper.apply(ids), mapper.apply(createdHorizons), mapper.apply(keys));
     }
 
     void writeTo(ByteWriter output) {
-        output.writeSigned(table);
+        output.writeSigned(tableId);
         output.writeVarint(maxCreatedHorizon);
         ids.writeTo(output);
         createdHorizons.writeTo(output);

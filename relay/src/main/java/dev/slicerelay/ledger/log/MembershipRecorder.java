@@ -39,7 +39,8 @@ public final class MembershipRecorder {
 
     private final List<LoggedRows.MovedRow> rows = new ArrayList<>();
     private final Int2ObjectOpenHashMap<long[]> masksBySlot = new Int2ObjectOpenHashMap<>();
-    private int table;
+    private int table = Slices.NOT_FOUND;
+    private int tableId;
     private long keyBytes;
 
     private MembershipRecorder(MembershipLog log, Slices slices, ChangeSet changes) {
@@ -86,6 +87,7 @@ public final class MembershipRecorder {
                 addedEntries = 0;
                 flushGroup(horizon);
                 table = changes.getTable(firstEntry + bit);
+                tableId = changes.getTableId(firstEntry + bit);
             }
             addRow(changes.getRow(firstEntry + bit), addresses[bit], (lostEntries & (1L << bit)) != 0);
             addedEntries |= 1L << bit;
@@ -153,7 +155,7 @@ public final class MembershipRecorder {
 
     private void appendSelections(long horizon, Map<BitSet, BitSet> officesByMask) {
         SegmentBuffer buffer = log.prepareBuffer();
-        LoggedRows logged = LoggedRows.encodeRows(table, rows).mapValues(buffer::storeValue);
+        LoggedRows logged = LoggedRows.encodeRows(tableId, rows).mapValues(buffer::storeValue);
         officesByMask.forEach((mask, offices) -> {
             LogValue selection = mask.cardinality() == rows.size()
                     ? null
@@ -172,15 +174,18 @@ public final class MembershipRecorder {
                     .computeIfAbsent(officesByRank[rank], _ -> new ArrayList<>())
                     .add(rows.get(rank));
         }
-        rowsByOffices.forEach((offices, officeRows) -> appendRows(log, horizon, table, officeRows, offices));
+        rowsByOffices.forEach((offices, officeRows) -> appendRows(log, horizon, tableId, officeRows, offices));
     }
 
     private static void appendRows(
-            MembershipLog log, long horizon, int table, List<LoggedRows.MovedRow> rows, BitSet offices) {
+            MembershipLog log, long horizon, int tableId, List<LoggedRows.MovedRow> rows, BitSet offices) {
         SegmentBuffer buffer = log.prepareBuffer();
         buffer.appendEntry(
                 offices,
                 new LogEntry(
-                        horizon, rows.size(), LoggedRows.encodeRows(table, rows).mapValues(buffer::storeValue), null));
+                        horizon,
+                        rows.size(),
+                        LoggedRows.encodeRows(tableId, rows).mapValues(buffer::storeValue),
+                        null));
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -14,8 +15,11 @@ import org.roaringbitmap.RoaringBitmap;
  * membership has changed exactly if it occurs in an odd number of entries. The net change is therefore the exclusive or of the
  * entries' bitmaps, in any order, and needs at most a bit for each row id however long the history is. A later row with a
  * reused key or id is ignored: the office cannot hold it, and must not learn its key.
+ *
+ * @param tableIndexes gives the index of a logged table id, or a negative number for a table whose entries are ignored
  */
-public record OfficeHistory(MembershipLog log, int slot, long fromHorizon, long toHorizon) {
+public record OfficeHistory(
+        MembershipLog log, IntUnaryOperator tableIndexes, int slot, long fromHorizon, long toHorizon) {
     /** A set operation copies a whole container, so fewer rows than this are applied one by one. */
     private static final int MIN_BULK_ROW_COUNT = 16;
 
@@ -32,13 +36,16 @@ public record OfficeHistory(MembershipLog log, int slot, long fromHorizon, long 
     public Optional<Map<Integer, RoaringBitmap>> computeToggledRows(BitSet skippedTables) {
         Map<Integer, RoaringBitmap> toggledRows = new HashMap<>();
         boolean isComplete = log.scanEntries(slot, fromHorizon, toHorizon, (entry, source) -> {
-            int table = entry.rows().table();
-            if (table != LoggedRows.OFFICE_TOGGLED && !skippedTables.get(table)) {
+            if (entry.rows().tableId() == LoggedRows.OFFICE_TOGGLED) {
+                return false;
+            }
+            int table = tableIndexes.applyAsInt(entry.rows().tableId());
+            if (table >= 0 && !skippedTables.get(table)) {
                 toggleRows(
                         toggledRows.computeIfAbsent(table, _ -> new RoaringBitmap()),
                         entry.readRows(source, fromHorizon));
             }
-            return table != LoggedRows.OFFICE_TOGGLED;
+            return true;
         });
         return isComplete ? Optional.of(toggledRows) : Optional.empty();
     }
@@ -62,7 +69,7 @@ public record OfficeHistory(MembershipLog log, int slot, long fromHorizon, long 
             return true;
         }
         log.scanEntries(slot, fromHorizon, toHorizon, (entry, source) -> {
-            int table = entry.rows().table();
+            int table = tableIndexes.applyAsInt(entry.rows().tableId());
             RoaringBitmap pendingRows = lostRows.get(table);
             if (pendingRows != null) {
                 consumer.accept(table, entry.takeKeys(source, fromHorizon, pendingRows));

@@ -35,7 +35,8 @@ class MembershipLogTest {
         assertThat(directory.toFile().list()).hasSize(2);
 
         MembershipLog reopened = new MembershipLog(directory, 1, new Position(1, openedHorizon, 0), OPTIONS);
-        assertThat(new OfficeHistory(reopened, 0, 2, openedHorizon).computeToggledRows(new BitSet()))
+        assertThat(new OfficeHistory(reopened, tableId -> tableId, 0, 2, openedHorizon)
+                        .computeToggledRows(new BitSet()))
                 .contains(Map.of(0, RoaringBitmap.bitmapOfRange(3, openedHorizon + 1)));
     }
 

@@ -1,0 +1,111 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.store.ParallelTasks;
+import dev.slicerelay.store.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the nodes that do not cover all rows yet, each after its inputs, in steps of bounded cost that use all processors. */
+final class BuildQueue {
+    /** Nodes that are built in one pass over the rows in [fromRow, toRow): the edges and masks of a table, or one other node. */
+    record Range(List<GraphNode> nodes, int fromRow, int toRow) {}
+
+    private final WorkerPool workers;
+    private final Deque<List<GraphNode>> passes = new ArrayDeque<>();
+    private long completedCost;
+
+    /** Queues the unbuilt nodes of {@code tables} and of {@code stages}, which are in topological order. */
+    BuildQueue(Collection<TableGraph> tables, List<Stage> stages, WorkerPool workers) {
+        this.workers = workers;
+        tables.forEach(table -> addPasses(table.domains.stream()));
+        for (TableGraph table : tables) {
+            Map<Integer, List<GraphNode>> nodesByProgress = Stream.<GraphNode>concat(
+                            table.edges.stream(), table.masks.stream())
+                    .filter(node -> !node.isBuilt())
+                    .collect(Collectors.groupingBy(GraphNode::getCoveredRowLimit));
+            passes.addAll(nodesByProgress.values());
+        }
+        for (Stage stage : stages) {
+            addPasses(stage.layers().stream().flatMap(layer -> layer.childSets.stream()));
+            addPasses(stage.layers().stream());
+        }
+    }
+
+    private void addPasses(Stream<? extends GraphNode> nodes) {
+        nodes.filter(node -> !node.isBuilt()).forEach(node -> passes.add(List.of(node)));
+    }
+
+    boolean isEmpty() {
+        return passes.isEmpty();
+    }
+
+    /** Returns the completed fraction of the work, which is 1 exactly if the queue is empty. */
+    double computeProgress() {
+        long remainingCost = passes.stream()
+                .map(List::getFirst)
+                .mapToLong(node -> 1 + getRowCost(node) * (node.getRowLimit() - node.getCoveredRowLimit()))
+                .sum();
+        return remainingCost == 0 ? 1 : (double) completedCost / (completedCost + remainingCost);
+    }
+
+    /** Builds rows for about {@code maxCost}. It holds {@code writeLock} while it changes what readers of the store can see. */
+    void runStep(long maxCost, Lock writeLock) {
+        List<Runnable> domainTasks = new ArrayList<>();
+        BulkLinker linker = new BulkLinker();
+        List<Runnable> setTasks = new ArrayList<>();
+        for (long cost = 0; cost < maxCost && !passes.isEmpty(); ) {
+            GraphNode node = passes.getFirst().getFirst();
+            Range range = takeRange(Math.ceilDiv(maxCost - cost, getRowCost(node)));
+            long rangeCost = getRowCost(node) * (range.toRow() - range.fromRow());
+            cost += rangeCost;
+            completedCost += rangeCost;
+            switch (node) {
+                case UniqueKeyDomain domain -> domainTasks.add(() -> indexValues(domain, range));
+                case Edge edge -> linker.addRange(edge.table, range);
+                case RuleMask mask -> linker.addRange(mask.table, range);
+                case ChildSets sets -> setTasks.add(() -> MultisetLoader.addChildren(sets, range, workers));
+                case Layer layer -> setTasks.add(() -> layer.loadRows(range.fromRow(), range.toRow()));
+            }
+        }
+        ParallelTasks.runTasks(domainTasks.size(), task -> domainTasks.get(task).run());
+        linker.linkRanges(writeLock);
+        setTasks.forEach(Runnable::run);
+    }
+
+    private Range takeRange(long maxRowCount) {
+        GraphNode node = passes.getFirst().getFirst();
+        int fromRow = node.getCoveredRowLimit();
+        Range range = new Range(
+                passes.getFirst(), fromRow, fromRow + Math.clamp(maxRowCount, 0, node.getRowLimit() - fromRow));
+        range.nodes().forEach(member -> member.coverRows(range.toRow()));
+        if (node.isBuilt()) {
+            passes.removeFirst();
+        }
+        return range;
+    }
+
+    /** Returns roughly the time of one row, relative to that of a row that inherits its parent's set. */
+    private static long getRowCost(GraphNode node) {
+        return switch (node) {
+            case UniqueKeyDomain _ -> 32;
+            case Edge _, RuleMask _ -> 8;
+            case ChildSets sets -> 2L * sets.flows.size();
+            case Layer layer -> layer.isCyclic() || !layer.childSets.isEmpty() ? 16 : 1;
+        };
+    }
+
+    private static void indexValues(UniqueKeyDomain domain, Range range) {
+        RowReader reader = domain.table.createReader();
+        for (int row = range.fromRow(); row < range.toRow(); row++) {
+            domain.updateRow(row, domain.table.readColumns(row, reader));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.slicerelay.closure;
+
+import dev.slicerelay.store.PagedArray;
+import dev.slicerelay.store.Region;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * For each value of a referenced key, the multiset of its children's sets along some flows into one layer. Empty sets count
+ * too, so a value is in use exactly while its handle is not 0.
+ */
+final class ChildSets extends GraphNode {
+    final PagedArray handles;
+    final KeyDomain domain;
+    final List<Flow.ToParent> flows = new ArrayList<>();
+
+    ChildSets(Region region, KeyDomain domain) {
+        super(region);
+        this.domain = domain;
+        handles = region.getMemory().createArray();
+        domain.index().addUseMarker(handles);
+    }
+
+    @Override
+    int getRowLimit() {
+        return flows.stream()
+                .mapToInt(flow -> flow.source().getRowLimit())
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    void disconnectInputs() {
+        domain.index().removeUseMarker(handles);
+    }
+}

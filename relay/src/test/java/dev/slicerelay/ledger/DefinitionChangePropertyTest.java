@@ -1,0 +1,314 @@
+package dev.slicerelay.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.closure.DefinitionVariant;
+import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.RandomDatabase;
+import dev.slicerelay.closure.RandomDefinitions;
+import dev.slicerelay.closure.ReferenceEvaluator;
+import dev.slicerelay.closure.RowKey;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.rules.Definition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Interleaves batches, checkpoints and restarts with definitions that are prepared in small steps, overtaken, abandoned, and
+ * activated at any point. Slices and catch-ups are compared with {@link ReferenceEvaluator}. {@code -Ddefinition.seeds=N} runs
+ * more seeds, and {@code -Ddefinition.firstSeed=S} starts at another.
+ */
+@SuppressWarnings("NullAway.Init")
+class DefinitionChangePropertyTest {
+    private static final int STEP_COUNT = 120;
+
+    private final ReentrantLock lock = new ReentrantLock();
+
+    /** The state at each horizon, from 1. */
+    private final List<State> states = new ArrayList<>();
+
+    private RandomGenerator random;
+    private RandomDatabase database;
+    private Mirror mirror;
+    private Ledger ledger;
+    private long nowNanos;
+    private long checkpointHorizon;
+    private CompletableFuture<Position> checkpoint;
+
+    /** The pending definition, with the rows from which its new tables were loaded. */
+    private @Nullable State pending;
+
+    @TempDir
+    Path directory;
+
+    private record State(
+            DefinitionVariant variant,
+            Definition definition,
+            Map<RowKey, byte[]> rows,
+            Map<String, Set<RowKey>> slices) {}
+
+    static LongStream getSeeds() {
+        long firstSeed = Long.getLong("definition.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("definition.seeds", 60));
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void slicesAndCatchUpsStayExact(long seed) throws IOException {
+        random = new SplittableRandom(seed);
+        Definition base = RandomDefinitions.createDefinition(random);
+        boolean isLarge = seed % 15 == 0;
+        database = new RandomDatabase(
+                random, base, isLarge ? 30 : random.nextInt(2, 8), isLarge ? 150 : random.nextInt(2, 25), true);
+        states.add(readState(DefinitionVariant.selectAll(base)));
+        mirror = Mirror.create(directory.resolve("store"), states.getLast().definition());
+        try {
+            database.loadInto(mirror);
+            mirror.commitBatch(new Position(1, 1, 0));
+            openLedger();
+            startCheckpoint();
+            for (int step = 0; step < STEP_COUNT; step++) {
+                runStep();
+            }
+        } finally {
+            mirror.close();
+        }
+    }
+
+    private void runStep() throws IOException {
+        DefinitionVariant active = states.getLast().variant();
+        DefinitionVariant latest = pending == null ? active : pending.variant();
+        switch (random.nextInt(pending == null ? 8 : 40)) {
+            case 0, 1 -> prepareDefinition(latest.changeRandomly(random));
+            case 2 -> commitBatch(active.changeRandomly(random));
+            case 3 -> startCheckpoint();
+            case 4 -> restartRelay(latest);
+            case 8 -> {
+                pending = null;
+                mirror.abandonPreparation();
+            }
+            case 9, 10, 11, 12 -> commitBatch(latest);
+            default -> {
+                for (int count = random.nextInt(4); count > 0; count--) {
+                    assertThat(mirror.advancePreparation(lock, 1L << random.nextInt(11)))
+                            .isBetween(0.0, 1.0);
+                }
+                commitBatch(active);
+            }
+        }
+    }
+
+    private State readState(DefinitionVariant variant) {
+        Definition definition = variant.createDefinition();
+        Map<RowKey, byte[]> rows = variant.selectRows(database.copyRows());
+        return new State(variant, definition, rows, new ReferenceEvaluator(definition, rows).computeSlices());
+    }
+
+    private void prepareDefinition(DefinitionVariant variant) {
+        pending = readState(variant);
+        boolean needsPreparation = mirror.needsPreparation(pending.definition());
+        BitSet emptyTables = mirror.prepareDefinition(pending.definition());
+        pending.rows().forEach((key, image) -> {
+            if (emptyTables.get(key.table())) {
+                mirror.loadPendingRows(key.table(), 0, List.of(image));
+            }
+        });
+        if (!needsPreparation) {
+            assertThat(emptyTables.isEmpty()).isTrue();
+            assertThat(mirror.advancePreparation(lock, 0)).isEqualTo(1.0);
+        }
+    }
+
+    /** Writes only what differs from the rows that the mirror has. */
+    private void commitBatch(DefinitionVariant variant) {
+        database.runTransaction(random.nextInt(random.nextBoolean() ? 4 : 20), random.nextInt(8) == 0);
+        State next = readState(variant);
+        Schema schema = next.definition().schema();
+        Map<RowKey, byte[]> storedRows = convertRows(states.getLast(), _ -> true, schema);
+        if (next.definition().id() != mirror.getDefinition().id()) {
+            if (pending != null
+                    && pending.definition().id() == next.definition().id()) {
+                BitSet loadedTables = mirror.findMissingTables(next.definition());
+                storedRows.putAll(convertRows(pending, key -> loadedTables.get(key.table()), schema));
+            }
+            pending = null;
+            mirror.changeDefinition(next.definition());
+            ledger = schema.equals(ledger.getSchema()) ? ledger : ledger.createSuccessor(schema);
+        }
+        Stream.concat(storedRows.keySet().stream(), next.rows().keySet().stream())
+                .filter(key -> !Arrays.equals(storedRows.get(key), next.rows().get(key)))
+                .forEach(key -> new RandomDatabase.Write(key, next.rows().get(key)).applyTo(mirror));
+        states.add(next);
+        Position position = new Position(1, states.size(), 0);
+        nowNanos++;
+        ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
+        ledger.releaseHorizons(mirror::releaseHorizons);
+        assertThat(mirror.getRowCount()).isEqualTo(next.rows().size());
+        next.slices().forEach(this::checkOffice);
+    }
+
+    /** Returns the {@code selected} rows of {@code state} as a migration to {@code schema} leaves them. */
+    private static Map<RowKey, byte[]> convertRows(State state, Predicate<RowKey> selected, Schema schema) {
+        SchemaDiff diff = SchemaDiff.between(state.definition().schema(), schema);
+        Map<Integer, UnaryOperator<byte[]>> converters = new HashMap<>();
+        IntStream.range(0, schema.tables().size())
+                .filter(table -> diff.getPreviousIndex(table) != SchemaDiff.ABSENT
+                        && diff.getTable(table).keepsKey())
+                .forEach(table -> converters.put(
+                        diff.getPreviousIndex(table), diff.getTable(table).createConverter()));
+        Map<RowKey, byte[]> rows = new LinkedHashMap<>();
+        state.rows().forEach((key, image) -> {
+            UnaryOperator<byte[]> converter = converters.get(key.table());
+            if (converter != null && selected.test(key)) {
+                rows.put(new RowKey(diff.getNextIndex(key.table()), key.hexKey()), converter.apply(image));
+            }
+        });
+        return rows;
+    }
+
+    private void startCheckpoint() {
+        if (checkpointHorizon > 0) {
+            checkpoint.join();
+        }
+        ledger.flushLog(checkpointHorizon).join();
+        checkpoint = mirror.startCheckpoint();
+        checkpointHorizon = states.size();
+    }
+
+    /** Returns to the last checkpoint, and continues under {@code variant}, which may be unknown to it. */
+    private void restartRelay(DefinitionVariant variant) throws IOException {
+        if (random.nextInt(4) > 0) {
+            startCheckpoint();
+        }
+        states.subList((int) checkpoint.join().horizon(), states.size()).clear();
+        pending = null;
+        mirror.close();
+        mirror = Mirror.open(directory.resolve("store"), variant.createDefinition())
+                .orElseThrow();
+        assertThat(mirror.getDefinition().id())
+                .isEqualTo(states.getLast().definition().id());
+        openLedger();
+        states.getLast().slices().forEach(this::checkOffice);
+        if (random.nextBoolean()) {
+            prepareDefinition(variant);
+            startCheckpoint();
+            ledger.releaseHorizons(mirror::releaseHorizons);
+        }
+        commitBatch(variant);
+    }
+
+    private void openLedger() throws IOException {
+        LedgerOptions options = new LedgerOptions(
+                Duration.ofNanos(random.nextInt(6)),
+                Duration.ofDays(1),
+                random.nextBoolean() ? 8000 : 1 << 20,
+                4096,
+                1 << 20,
+                0,
+                1 << 30,
+                Runnable::run,
+                random,
+                () -> nowNanos);
+        ledger = new Ledger(mirror, 1, mirror.getPosition(), lock, directory.resolve("ledger"), options);
+    }
+
+    private void checkOffice(String officeId, Set<RowKey> slice) {
+        int slot = mirror.findOfficeSlot(officeId);
+        assertThat(states.getLast().rows().keySet().stream()
+                        .filter(key -> mirror.getSets()
+                                .containsOffice(
+                                        mirror.getSet(key.table(), mirror.findRow(key.table(), key.getKey())), slot))
+                        .collect(Collectors.toSet()))
+                .as("slice of office %s at horizon %d", officeId, states.size())
+                .isEqualTo(slice);
+        int fromHorizon = Math.max(1, states.size() - random.nextInt(random.nextBoolean() ? 4 : 30));
+        if (states.subList(fromHorizon - 1, states.size()).stream()
+                .allMatch(state -> state.slices().containsKey(officeId))) {
+            checkCatchUp(officeId, fromHorizon);
+        }
+    }
+
+    private void checkCatchUp(String officeId, int fromHorizon) {
+        Position from = new Position(1, fromHorizon, 0);
+        BitSet comparedTables = ledger.findTablesToCompare(from);
+        comparedTables.stream()
+                .mapToObj(ledger.getSchema()::getTable)
+                .forEach(table -> assertThat(states.subList(fromHorizon - 1, states.size()))
+                        .as("a state without the present columns of the compared table %s", table.name())
+                        .anyMatch(state -> !state.definition().schema().tables().contains(table)));
+        Map<RowKey, String> heldRows = formatSlice(states.get(fromHorizon - 1), officeId, comparedTables);
+        Map<RowKey, String> expectedRows = formatSlice(states.getLast(), officeId, comparedTables);
+        try (SliceView view = ledger.openView(officeId);
+                PlanBuilder builder = ledger.createPlanBuilder();
+                RecentChanges recent = ledger.findRecentChanges(fromHorizon, view.getSlot(), 0, Integer.MAX_VALUE)) {
+            boolean isLive = recent != null && comparedTables.isEmpty();
+            assertThat(isLive || ledger.writeChanges(view, from, comparedTables, builder))
+                    .isTrue();
+            try (Plan plan = isLive ? ledger.planRecentChanges(requireNonNull(recent)) : builder.buildPlan(view)) {
+                IntStream.range(0, plan.getGroupCount())
+                        .forEach(group -> applyGroup(plan.readGroup(group), heldRows, expectedRows));
+            }
+        }
+        assertThat(heldRows)
+                .as("office %s from horizon %d to %d", officeId, fromHorizon, states.size())
+                .isEqualTo(expectedRows);
+    }
+
+    private Map<RowKey, String> formatSlice(State state, String officeId, BitSet skippedTables) {
+        return convertRows(state, requireNonNull(state.slices().get(officeId))::contains, ledger.getSchema())
+                .entrySet()
+                .stream()
+                .filter(row -> !skippedTables.get(row.getKey().table()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, row -> HexFormat.of().formatHex(row.getValue())));
+    }
+
+    /** Also asserts that the office gets no value from outside its slice, and no key that it does not hold. */
+    private void applyGroup(RowGroup group, Map<RowKey, String> heldRows, Map<RowKey, String> expectedRows) {
+        for (RowGroup.Reference row : group.readReferences(0, 1)) {
+            byte[] keyBytes = row.key();
+            RowKey key = keyBytes != null
+                    ? RowKey.fromKey(group.table(), keyBytes)
+                    : RowKey.fromImage(
+                            ledger.getSchema(),
+                            group.table(),
+                            ledger.getImages().readImage(row.address()));
+            String image = group.operation() == Operation.DELETE
+                    ? null
+                    : HexFormat.of().formatHex(ledger.getImages().readImage(row.address()));
+            assertThat(heldRows.containsKey(key))
+                    .as("%s of %s", group.operation(), key)
+                    .isEqualTo(group.operation() != Operation.INSERT);
+            assertThat(image).isEqualTo(expectedRows.get(key));
+            heldRows.compute(key, (_, _) -> image);
+        }
+    }
+}
