@@ -34,7 +34,13 @@ public final class CommitRecorder {
     // Deferred triggers may change rows or wait for row locks, so they run before the lock is taken.
     private static final String BEGIN_EVALUATION = "SET CONSTRAINTS ALL IMMEDIATE; RESET ROLE; SET TimeZone = UTC;"
             + " RESET IntervalStyle; RESET extra_float_digits; RESET bytea_output; SELECT pg_advisory_xact_lock(7001, 1)";
+    private static final String UPDATE_DEFINITIONS =
+            Queries.loadResource(CommitRecorder.class, "update-definitions.sql");
+    private static final String KEY_SET_QUERY = Queries.loadResource(CommitRecorder.class, "read-key-set.sql");
     private static final String INSERT_COMMIT = "SELECT pg_advisory_xact_lock(7001, 2); INSERT INTO fault_test.commit ";
+
+    /** A recorded rules version is that of the rules file times this factor, plus that of the foreign keys. */
+    private static final int RULES_VERSION_FACTOR = 10_000;
 
     private final List<String> officeIds;
     private final Map<SliceKey, TrackedRows> recordedSlices = new HashMap<>();
@@ -58,10 +64,9 @@ public final class CommitRecorder {
                         + "); INSERT INTO fault_test.original_name SELECT lastval(), * FROM fault_test.current_name");
     }
 
-    /** Accepts only the newest rules, from the commit of the open transaction on. Call after {@code init}. */
+    /** Accepts only the newest rules, from the first commit after their activation on. Call after {@code init}. */
     public static void removeOldRules(Connection connection) throws SQLException {
-        Queries.execute(
-                connection, "DELETE FROM fault_test.rules WHERE version < (SELECT max(version) FROM fault_test.rules)");
+        Queries.execute(connection, "UPDATE fault_test.rules SET stored = true WHERE NOT stored");
     }
 
     /** Returns the newest rules for the oracle, with the current names of their tables and columns. */
@@ -104,6 +109,7 @@ public final class CommitRecorder {
     }
 
     private void recordSlices(Connection connection, String name) throws SQLException {
+        Queries.execute(connection, UPDATE_DEFINITIONS);
         SourceState state = new SourceState(connection);
         SortedMap<Integer, ResolvedRules> rulesByVersion = resolveRules(connection);
         Map<SliceKey, Set<String>> slices = new HashMap<>();
@@ -141,20 +147,25 @@ public final class CommitRecorder {
     /** The newest rules must fit the schema. Older rules that a schema change has invalidated define no slice. */
     private static SortedMap<Integer, ResolvedRules> resolveRules(Connection connection) throws SQLException {
         SortedMap<Integer, ResolvedRules> rulesByVersion = new TreeMap<>();
-        Queries.forEachRow(connection, "SELECT * FROM fault_test.rules ORDER BY version DESC", result -> {
+        String query =
+                "SELECT rules.*, key_set.version AS key_version FROM fault_test.rules, fault_test.key_set ORDER BY rules.version DESC, key_version DESC";
+        Queries.forEachRow(connection, query, result -> {
             String rulesText =
                     new RulesRenamer(connection, result.getInt("version")).rewriteRules(result.getString("rules_text"));
-            if (rulesByVersion.isEmpty() || fitsSchema(connection, rulesText)) {
-                rulesByVersion.put(result.getInt("version"), new ResolvedRules(connection, rulesText));
+            String keyQuery = KEY_SET_QUERY.replace(":version", result.getString("key_version"));
+            if (rulesByVersion.isEmpty() || fitsSchema(connection, rulesText, keyQuery)) {
+                rulesByVersion.put(
+                        result.getInt("version") * RULES_VERSION_FACTOR + result.getInt("key_version"),
+                        new ResolvedRules(connection, rulesText, keyQuery));
             }
         });
         return rulesByVersion;
     }
 
-    private static boolean fitsSchema(Connection connection, String rulesText) throws SQLException {
+    private static boolean fitsSchema(Connection connection, String rulesText, String keyQuery) throws SQLException {
         Savepoint savepoint = connection.setSavepoint();
         try {
-            new ResolvedRules(connection, rulesText).validatePredicates(connection);
+            new ResolvedRules(connection, rulesText, keyQuery).validatePredicates(connection);
             return true;
         } catch (IllegalArgumentException e) {
             return false;

@@ -1,11 +1,23 @@
 -- The record of what writers committed. Each writer's transaction appends to it, so it is exact after a crash too.
 CREATE SCHEMA fault_test;
 
--- The rules that an office may reflect now: two versions while a rule change is in progress.
+-- The rules that an office may reflect now: several versions until the newest is active. stored is set after init.
 CREATE TABLE fault_test.rules (
     version integer GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    rules_text text NOT NULL
+    rules_text text NOT NULL,
+    stored boolean NOT NULL DEFAULT false
 );
+
+CREATE FUNCTION fault_test.list_types(relation oid, columns smallint[]) RETURNS oid[] LANGUAGE sql STABLE
+RETURN ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (columns) ORDER BY attnum);
+
+CREATE VIEW fault_test.current_key AS
+SELECT oid, contype, conrelid, conkey, confrelid, confkey, conpfeqop,
+       fault_test.list_types(conrelid, conkey) || fault_test.list_types(confrelid, confkey) AS types
+FROM pg_constraint WHERE contype = 'f';
+
+-- The foreign keys that an office may reflect now: several versions until the newest is active.
+CREATE TABLE fault_test.key_set (version integer PRIMARY KEY, keys fault_test.current_key[] NOT NULL);
 
 CREATE VIEW fault_test.current_name AS
 SELECT attrelid, attnum, attname::text AS column_name,
