@@ -24,10 +24,9 @@ public final class RemovalLimit {
         return Bindings.parseJson(bindings).maxRemovalPercents();
     }
 
-    void bindTable(NameResolver resolver, Bindings bindings) {
+    void bindTable(NameResolver resolver, SchemaBuilder builder, Bindings bindings) {
         resolver.resolveUnlessDropped(table).ifPresent(resolved -> {
-            if (!resolver.followsBindings()
-                    && bindings.deliveredTables().stream().noneMatch(delivered -> delivered.id() == resolved.id())) {
+            if (!resolver.followsBindings() && builder.getTableIndex(resolved) < 0) {
                 throw new RulesException(
                         table.line(), KEY + " has no effect, because offices do not receive table " + table.text());
             }

@@ -149,7 +149,7 @@ public final class RulesCompiler {
         for (Reference key : declared.listDeclaredKeys()) {
             compileReferenceWhere(key).ifPresent(where -> wheres.put(key, where));
         }
-        file.getRemovalLimits().forEach(limit -> refusals.runStep(() -> limit.bindTable(resolver, current)));
+        file.getRemovalLimits().forEach(limit -> refusals.runStep(() -> limit.bindTable(resolver, builder, current)));
         refusals.requireNone();
         SourceTable offices = requireNonNull(officeId).table();
         return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, rules);
