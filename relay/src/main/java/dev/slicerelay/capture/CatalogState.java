@@ -10,7 +10,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,16 +70,5 @@ record CatalogState(
         return id == definitionId
                 ? Optional.of(this)
                 : Optional.ofNullable(pending).filter(state -> state.definitionId == id);
-    }
-
-    /** Returns whether the journal explains every row change between {@code earlier} and this state. */
-    boolean continuesState(CatalogState earlier) {
-        return definitionId == earlier.definitionId
-                && IntStream.range(0, tables.size()).allMatch(index -> {
-                    TableFingerprint table = tables.get(index);
-                    TableFingerprint earlierTable = earlier.tables.get(index);
-                    return table.continuesLeaves(earlierTable)
-                            && table.leaves().size() == earlierTable.leaves().size();
-                });
     }
 }

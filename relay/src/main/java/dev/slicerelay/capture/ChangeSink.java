@@ -17,7 +17,10 @@ public interface ChangeSink extends RowSink {
     void beginRebuild(Definition definition);
 
     /** Adds rows with distinct keys during a rebuild. Unlike the other methods, several threads call it at once. */
-    void loadRows(int table, List<byte[]> images);
+    void loadRows(int table, int partition, List<byte[]> images);
+
+    /** Ends a load that lacks some relations at {@code position}, in place of its commit. One batch then completes the rebuild. */
+    void finishPartialLoad(Position position);
 
     /** Returns false if only a rebuild can lead to {@code next}. */
     boolean canPrepare(Definition next);
@@ -32,7 +35,7 @@ public interface ChangeSink extends RowSink {
     BitSet prepareDefinition(Definition next);
 
     /** Adds rows with distinct keys to a table of the prepared definition. */
-    void loadPendingRows(int table, List<byte[]> images);
+    void loadPendingRows(int table, int partition, List<byte[]> images);
 
     /** Does one short step after the load, and returns the completed fraction, which is 1 at the end. */
     double advancePreparation();
@@ -42,9 +45,6 @@ public interface ChangeSink extends RowSink {
 
     /** Starts a batch under {@code definition}, whose table indexes later calls use. It has been prepared if it needs that. */
     void changeDefinition(Definition definition);
-
-    /** Deletes each row of {@code table} that is not upserted between this call and the commit. */
-    void replaceTable(int table);
 
     void commitBatch(Position position);
 

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,7 @@ final class DecodingPipeline {
     private long tupleBytes;
     private long pendingBytes;
 
-    /** Each readable record is either in {@code records} or in {@code partitionedImages}. */
+    /** Each record is either in {@code records} or in {@code partitionedImages}. */
     private record DecodedBlock(
             List<RecordDecoder.ChangeRecord> records, Int2ObjectMap<SpillFile.EncodedEntries> partitionedImages) {}
 
@@ -47,29 +46,24 @@ final class DecodingPipeline {
 
     /** Adds tuples to a batch that has spilled, on the caller's thread. Calls of this method may overlap. */
     void addBlock(List<JournalTuple> block) throws IOException {
-        DecodedBlock decoded = prepareBlock(decoder.copyDecoder().decodeTuples(block, copySkippedTables()), true);
-        addRecords(decoded.records());
+        DecodedBlock decoded = prepareBlock(decoder.copyDecoder().decodeTuples(block, batch.reads()), true);
         batch.changes().addPartitionedImages(decoded.partitionedImages());
-    }
-
-    private synchronized BitSet copySkippedTables() {
-        return (BitSet) batch.unreadableTables().clone();
     }
 
     void finishBatch() throws IOException {
         drainBlocks(0);
-        addRecords(decoder.decodeTuples(tuples, batch.unreadableTables()));
+        addRecords(decoder.decodeTuples(tuples, batch.reads()));
         batch.changes().reduceCounts();
     }
 
     private void submitBlock() {
         List<JournalTuple> block = tuples;
         RecordDecoder blockDecoder = decoder.copyDecoder();
-        BitSet skippedTables = copySkippedTables();
+
         boolean isSpilled = batch.changes().isSpilled();
         pendingBlocks.add(new PendingBlock(
                 CompletableFuture.supplyAsync(
-                        () -> prepareBlock(blockDecoder.decodeTuples(block, skippedTables), isSpilled),
+                        () -> prepareBlock(blockDecoder.decodeTuples(block, batch.reads()), isSpilled),
                         Thread::startVirtualThread),
                 tupleBytes));
         pendingBytes += tupleBytes;
@@ -81,11 +75,7 @@ final class DecodingPipeline {
         if (!isSpilled) {
             return new DecodedBlock(records, Int2ObjectMaps.emptyMap());
         }
-        return new DecodedBlock(
-                records.stream()
-                        .filter(record -> record.oldImage() == null && record.newImage() == null)
-                        .toList(),
-                batch.changes().partitionImages(records));
+        return new DecodedBlock(List.of(), batch.changes().partitionImages(records));
     }
 
     private void drainBlocks(long remainingBytes) throws IOException {
@@ -98,15 +88,13 @@ final class DecodingPipeline {
         }
     }
 
-    private synchronized void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
+    private void addRecords(List<RecordDecoder.ChangeRecord> records) throws IOException {
         for (RecordDecoder.ChangeRecord record : records) {
             if (record.oldImage() != null) {
-                batch.changes().addImage(record.table(), record.oldImage(), -1);
+                batch.changes().addImage(record.leaf(), record.oldImage(), -1);
             }
             if (record.newImage() != null) {
-                batch.changes().addImage(record.table(), record.newImage(), 1);
-            } else if (record.oldImage() == null) {
-                batch.unreadableTables().set(record.table());
+                batch.changes().addImage(record.leaf(), record.newImage(), 1);
             }
         }
     }

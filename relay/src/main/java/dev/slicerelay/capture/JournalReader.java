@@ -1,7 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
-import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.source.Source;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,17 +18,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Reads batches of change records under one catalog state. Not thread-safe. */
+/** Reads batches of change records with one decoder. Not thread-safe. */
 final class JournalReader {
 
-    private static final long MEMORY_LIMIT =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+    static final long MEMORY_LIMIT = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     /** Each group of batches costs one round trip to the source. */
     private static final long MIN_GROUP_BYTES = 1 << 20;
 
     private final Source source;
-    private final Schema schema;
+    private final List<Table> tables;
     private final Path spillDirectory;
     private final RecordDecoder decoder;
 
@@ -42,41 +40,35 @@ final class JournalReader {
     /** Consecutive batches that one check has shown to be complete. */
     private record Group(int batchCount, long byteCount) {}
 
-    JournalReader(Source source, Schema schema, CatalogState state, Path spillDirectory) {
+    JournalReader(Source source, RecordDecoder decoder, Path spillDirectory) {
         this.source = source;
-        this.schema = schema;
+        tables = decoder.listTables();
         this.spillDirectory = spillDirectory;
-        decoder = new RecordDecoder(schema, state);
+        this.decoder = decoder;
     }
 
     /**
      * Passes on the batch between each two consecutive elements of {@code horizons}, once it is known to be complete. While
      * the caller's thread consumes one group of batches, another thread reads the next. No read continues after the return.
-     *
-     * @param skippedTables tables to report as unreadable without parsing their records
      */
-    void readBatches(Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
+    void readBatches(Connection connection, List<Horizon> horizons, BatchConsumer consumer)
             throws SQLException, IOException {
         List<Horizon> remaining = horizons;
         while (remaining.size() > 1) {
             int largeIndex = JournalScan.findLargeBatch(connection, remaining).orElse(remaining.size());
             if (largeIndex > 1) {
-                streamBatches(connection, remaining.subList(0, largeIndex), skippedTables, consumer);
+                streamBatches(connection, remaining.subList(0, largeIndex), consumer);
             }
             if (largeIndex < remaining.size()) {
-                scanBatch(
-                        connection,
-                        remaining.get(largeIndex - 1),
-                        createBatch(remaining.get(largeIndex), skippedTables),
-                        consumer);
+                scanBatch(connection, remaining.get(largeIndex - 1), createBatch(remaining.get(largeIndex)), consumer);
             }
             remaining = remaining.subList(largeIndex, remaining.size());
         }
     }
 
-    private JournalBatch createBatch(Horizon end, BitSet skippedTables) {
+    private JournalBatch createBatch(Horizon end) {
         return new JournalBatch(
-                end, new NetChange(schema, spillDirectory, MEMORY_LIMIT), (BitSet) skippedTables.clone());
+                end, decoder.getRelations(), new NetChange(tables, spillDirectory, MEMORY_LIMIT), new RequiredReads());
     }
 
     private void scanBatch(Connection connection, Horizon start, JournalBatch batch, BatchConsumer consumer)
@@ -90,11 +82,10 @@ final class JournalReader {
         }
     }
 
-    private void streamBatches(
-            Connection connection, List<Horizon> horizons, BitSet skippedTables, BatchConsumer consumer)
+    private void streamBatches(Connection connection, List<Horizon> horizons, BatchConsumer consumer)
             throws SQLException, IOException {
         // The executor closes first, which waits for its task.
-        try (GroupReader reader = new GroupReader(connection, horizons, skippedTables);
+        try (GroupReader reader = new GroupReader(connection, horizons);
                 ExecutorService executor = Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("journal-reader").factory())) {
             Group group = reader.readGroup();
@@ -113,8 +104,8 @@ final class JournalReader {
             throws SQLException, IOException {
         Queue<JournalTuple> tuples = new ArrayDeque<>(prefix.tuples());
         for (int index = 1; index <= Math.min(batchCount, prefix.batchCount()); index++) {
-            try (NetChange changes = new NetChange(schema, spillDirectory, MEMORY_LIMIT)) {
-                JournalBatch batch = new JournalBatch(prefix.horizons().get(index), changes, new BitSet());
+            JournalBatch batch = createBatch(prefix.horizons().get(index));
+            try (NetChange _ = batch.changes()) {
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
                 while (!tuples.isEmpty() && tuples.element().batchIndex() == index) {
                     pipeline.addTuple(tuples.remove());
@@ -124,8 +115,7 @@ final class JournalReader {
             }
         }
         if (prefix.batchCount() < batchCount) {
-            readBatches(
-                    connection, prefix.horizons().subList(prefix.batchCount(), batchCount + 1), new BitSet(), consumer);
+            readBatches(connection, prefix.horizons().subList(prefix.batchCount(), batchCount + 1), consumer);
         }
     }
 
@@ -150,7 +140,6 @@ final class JournalReader {
     private final class GroupReader implements Closeable {
         private final Connection connection;
         private final List<Horizon> horizons;
-        private final BitSet skippedTables;
         private final JournalStream tuples;
 
         /** The batches that are not consumed yet, in order. */
@@ -159,10 +148,9 @@ final class JournalReader {
         private int lastBatchIndex;
         private @Nullable JournalTuple nextTuple;
 
-        GroupReader(Connection connection, List<Horizon> horizons, BitSet skippedTables) throws SQLException {
+        GroupReader(Connection connection, List<Horizon> horizons) throws SQLException {
             this.connection = connection;
             this.horizons = horizons;
-            this.skippedTables = skippedTables;
             tuples = new JournalStream(connection, horizons);
             nextTuple = tuples.readTuple();
         }
@@ -176,7 +164,7 @@ final class JournalReader {
 
             long groupBytes = 0;
             while (hasNextGroup() && groupBytes < MIN_GROUP_BYTES) {
-                JournalBatch batch = createBatch(horizons.get(++lastBatchIndex), skippedTables);
+                JournalBatch batch = createBatch(horizons.get(++lastBatchIndex));
                 openBatches.add(batch);
                 DecodingPipeline pipeline = new DecodingPipeline(decoder, batch);
                 while (nextTuple != null && nextTuple.batchIndex() == lastBatchIndex) {

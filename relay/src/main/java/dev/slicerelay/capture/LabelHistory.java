@@ -7,13 +7,15 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When catalog states first saw the enum labels that a table uses.
  *
  * <p>A label that is new in a state may have had other names since the previous one, and the catalog keeps no trace of
- * them. So a record of a transaction that began before that state is reliable only if each of its values of a
+ * them. ALTER TYPE locks no table, so a writer can commit an old name at any later time. A renamed label counts as new.
+ * So a record of a transaction that began before that state is reliable only if each of its values of a
  * user-defined type is NULL or a label that was known earlier.
  *
  * @param lastAdditionXid the transaction id of the last state that saw a new label or composite type
@@ -50,8 +52,8 @@ record LabelHistory(long lastAdditionXid, Map<Integer, Map<String, Long>> labelX
     }
 
     /** Returns whether the non-NULL {@code text} that transaction {@code xid} recorded is still the value's text. */
-    boolean isReliable(int columnId, String text, long xid) {
+    boolean isReliable(int columnId, Supplier<String> text, long xid) {
         Map<String, Long> xids = labelXids.get(columnId);
-        return xids == null || xid >= xids.getOrDefault(text, lastAdditionXid);
+        return xids == null || xid >= xids.getOrDefault(text.get(), lastAdditionXid);
     }
 }

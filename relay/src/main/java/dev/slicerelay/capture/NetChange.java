@@ -4,7 +4,6 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryScanner;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -18,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -44,7 +42,7 @@ final class NetChange implements Closeable {
     private static final int KEY_RANGE_BITS = 12;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
-    private final Schema schema;
+    private final List<Table> tables;
     private final Path spillDirectory;
     private final long memoryLimit;
     private final int depth;
@@ -57,12 +55,12 @@ final class NetChange implements Closeable {
 
     private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
 
-    NetChange(Schema schema, Path spillDirectory, long memoryLimit) {
-        this(schema, spillDirectory, memoryLimit, 0);
+    NetChange(List<Table> tables, Path spillDirectory, long memoryLimit) {
+        this(tables, spillDirectory, memoryLimit, 0);
     }
 
-    private NetChange(Schema schema, Path spillDirectory, long memoryLimit, int depth) {
-        this.schema = schema;
+    private NetChange(List<Table> tables, Path spillDirectory, long memoryLimit, int depth) {
+        this.tables = tables;
         this.spillDirectory = spillDirectory;
         this.memoryLimit = memoryLimit;
         this.depth = depth;
@@ -98,10 +96,10 @@ final class NetChange implements Closeable {
             for (int count = -1; count <= 1; count += 2) {
                 byte[] image = count < 0 ? record.oldImage() : record.newImage();
                 if (image != null) {
-                    int partition = computePartition(
-                            schema.getTable(record.table()), wrapImage(ownReaders, record.table(), image));
+                    int partition =
+                            computePartition(tables.get(record.leaf()), wrapImage(ownReaders, record.leaf(), image));
                     entries.computeIfAbsent(partition, (int _) -> new SpillFile.EncodedEntries())
-                            .addEntry(record.table(), image, count);
+                            .addEntry(record.leaf(), image, count);
                 }
             }
         }
@@ -115,24 +113,22 @@ final class NetChange implements Closeable {
         }
     }
 
-    /** Makes at most one call to {@code sink} for each key, and none for {@code skippedTables}. */
-    void emitChanges(RowSink sink, BitSet skippedTables) throws IOException {
+    /** Makes at most one call to {@code sink} for each key. The tables of this object are {@code relations}, no two of which share a key. */
+    void emitChanges(RowSink sink, List<LeafRelation> relations) throws IOException {
         reduceCounts();
         for (TableBytes image : upsertedImages) {
-            if (!skippedTables.get(image.table)) {
-                sink.upsertRow(image.table, image.bytes);
-            }
+            LeafRelation relation = relations.get(image.table);
+            sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
         }
         for (TableBytes key : deletedKeys) {
-            if (!skippedTables.get(key.table)) {
-                sink.deleteRow(key.table, key.bytes);
-            }
+            LeafRelation relation = relations.get(key.table);
+            sink.deleteRow(relation.table(), relation.getPartition(), key.bytes);
         }
-        emitPartitions(sink, skippedTables);
+        emitPartitions(sink, relations);
     }
 
     /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
-    private void emitPartitions(RowSink sink, BitSet skippedTables) throws IOException {
+    private void emitPartitions(RowSink sink, List<LeafRelation> relations) throws IOException {
         Queue<PendingPartition> pending = new ArrayDeque<>();
         try {
             for (SpillFile partition : partitions) {
@@ -144,14 +140,14 @@ final class NetChange implements Closeable {
                                                         .sum()
                                                 + byteCount
                                         > memoryLimit)) {
-                    emitPartition(pending.remove(), sink, skippedTables);
+                    emitPartition(pending.remove(), sink, relations);
                 }
                 pending.add(new PendingPartition(
                         CompletableFuture.supplyAsync(() -> reducePartition(partition), Thread::startVirtualThread),
                         byteCount));
             }
             while (!pending.isEmpty()) {
-                emitPartition(pending.remove(), sink, skippedTables);
+                emitPartition(pending.remove(), sink, relations);
             }
         } finally {
             for (PendingPartition abandoned : pending) {
@@ -162,10 +158,10 @@ final class NetChange implements Closeable {
         }
     }
 
-    private static void emitPartition(PendingPartition partition, RowSink sink, BitSet skippedTables)
+    private static void emitPartition(PendingPartition partition, RowSink sink, List<LeafRelation> relations)
             throws IOException {
         try (NetChange reduced = partition.reduced().join()) {
-            reduced.emitChanges(sink, skippedTables);
+            reduced.emitChanges(sink, relations);
         } catch (CompletionException e) {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;
@@ -175,7 +171,7 @@ final class NetChange implements Closeable {
     }
 
     private NetChange reducePartition(SpillFile partition) {
-        NetChange reduced = new NetChange(schema, spillDirectory, memoryLimit, depth + 1);
+        NetChange reduced = new NetChange(tables, spillDirectory, memoryLimit, depth + 1);
         try (partition) {
             reduced.counts.ensureCapacity(
                     (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
@@ -227,7 +223,7 @@ final class NetChange implements Closeable {
 
     private void spillEntry(int table, byte[] image, int count) throws IOException {
         partitions
-                .get(computePartition(schema.getTable(table), wrapImage(readers, table, image)))
+                .get(computePartition(tables.get(table), wrapImage(readers, table, image)))
                 .appendEntry(table, image, count);
     }
 
@@ -242,14 +238,13 @@ final class NetChange implements Closeable {
 
     private TableBytes extractKey(TableBytes row) {
         return new TableBytes(
-                row.table, RowWriter.encodeKey(schema.getTable(row.table), wrapImage(readers, row.table, row.bytes)));
+                row.table, RowWriter.encodeKey(tables.get(row.table), wrapImage(readers, row.table, row.bytes)));
     }
 
     private Row wrapImage(Int2ObjectMap<RowReader> readersByTable, int table, byte[] image) {
         return readersByTable
                 .computeIfAbsent(
-                        table,
-                        (int index) -> new RowReader(schema.getTable(index).columns()))
+                        table, (int index) -> new RowReader(tables.get(index).columns()))
                 .wrap(image);
     }
 

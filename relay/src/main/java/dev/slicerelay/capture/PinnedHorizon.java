@@ -11,35 +11,42 @@ import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An open repeatable-read transaction whose snapshot is a horizon. It locks the captured tables against TRUNCATE and
+ * An open repeatable-read transaction whose snapshot is a horizon. It locks the tables that it reads against TRUNCATE and
  * rewrites, which are not MVCC-safe, under a {@link LockWatchdog}. Not thread-safe.
  */
 public final class PinnedHorizon {
     /** After so many lost races for the next horizon number, polling relays are asked to leave it free. */
     private static final int FAILURES_BEFORE_RESERVATION = 3;
 
+    private final Source source;
     private final Connection connection;
     private final LockWatchdog watchdog;
-    private final Horizon horizon;
 
     private final Definitions definitions;
-    private CatalogState state;
-    private Definition definition;
-    private String lockStatement;
+    /** The statement that has locked each relation since the savepoint {@code locks}. */
+    private final Map<Long, String> lockStatements = new LinkedHashMap<>();
 
-    private PinnedHorizon(Connection connection, LockWatchdog watchdog, Horizon horizon, String lockStatement)
+    private FeedPoint point;
+    private @Nullable String importStatement;
+
+    private PinnedHorizon(Source source, Connection connection, LockWatchdog watchdog, Horizon horizon)
             throws SQLException {
         this.watchdog = watchdog;
         this.connection = connection;
-        this.horizon = horizon;
-        this.lockStatement = lockStatement;
-        state = CatalogState.findState(connection, horizon.catalogStateId()).orElseThrow();
+        this.source = source;
+        CatalogState state =
+                CatalogState.findState(connection, horizon.catalogStateId()).orElseThrow();
         definitions = Compilations.compileRules(connection).getDefinitions();
-        definition = definitions.active();
-        if (definition.id() != state.definitionId()) {
+        point = new FeedPoint(horizon, definitions.active(), state);
+        if (definitions.active().id() != state.definitionId()) {
             throw new ConfigurationException("another release of slicerelay compiled the installed rules differently;"
                     + " use one release for all relays, and run its init command");
         }
@@ -51,20 +58,52 @@ public final class PinnedHorizon {
         T readHorizon(PinnedHorizon pinned) throws SQLException, IOException;
     }
 
-    /** Runs {@code reader} at a new horizon. Its queries have no timeout. */
-    public static <T> T runPinned(Source source, Reader<T> reader) throws SQLException {
-        return runPinned(source, Horizons.COMMAND_RETRY_LIMIT, LockWatchdog.DEFAULT_WAIT_LIMIT, pinned -> {
-            pinned.connection.setNetworkTimeout(Runnable::run, 0);
-            return reader.readHorizon(pinned);
-        });
+    /** Takes the locks that precede the snapshot. LOCK itself takes no snapshot. */
+    @FunctionalInterface
+    interface Locker {
+        /** Returns the id of the catalog state that the horizon must have, if the locks depend on it. */
+        OptionalLong acquireLocks(Connection snapshot, Connection writer) throws SQLException;
     }
 
-    static <T> T runPinned(Source source, RetryLimit retryLimit, Duration waitLimit, Reader<T> reader)
+    /** Runs {@code reader}, with all captured tables locked, at a new horizon. Its queries have no timeout. */
+    public static <T> T runPinned(Source source, Reader<T> reader) throws SQLException {
+        return runPinned(
+                source,
+                Horizons.COMMAND_RETRY_LIMIT,
+                LockWatchdog.DEFAULT_WAIT_LIMIT,
+                (snapshot, writer) -> lockAllTables(source, snapshot, writer),
+                pinned -> {
+                    pinned.connection.setNetworkTimeout(Runnable::run, 0);
+                    return reader.readHorizon(pinned);
+                });
+    }
+
+    private static OptionalLong lockAllTables(Source source, Connection snapshot, Connection writer)
+            throws SQLException {
+        record Locks(long catalogStateId, String statement) {}
+        recordChangedCatalog(source, writer, Horizons.COMMAND_RETRY_LIMIT);
+        // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
+        Locks locks = Sql.queryOneRow(
+                writer,
+                Sql.getResource(PinnedHorizon.class, "build-lock-statement.sql"),
+                row -> new Locks(row.getLong(1), row.getString(2)));
+        Sql.executeScript(snapshot, locks.statement());
+        return OptionalLong.of(locks.catalogStateId());
+    }
+
+    private static void recordChangedCatalog(Source source, Connection writer, RetryLimit retryLimit)
+            throws SQLException {
+        if (Horizons.readCandidate(writer).isEmpty()) {
+            CatalogRecorder.recordCatalog(source, retryLimit);
+        }
+    }
+
+    static <T> T runPinned(Source source, RetryLimit retryLimit, Duration waitLimit, Locker locker, Reader<T> reader)
             throws SQLException {
         Connection snapshot = CaptureConnections.openSnapshotConnection(source);
         return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
             try {
-                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryLimit));
+                return reader.readHorizon(pinHorizon(source, snapshot, watchdog, retryLimit, locker));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -72,15 +111,20 @@ public final class PinnedHorizon {
     }
 
     private static PinnedHorizon pinHorizon(
-            Source source, Connection snapshot, LockWatchdog watchdog, RetryLimit retryLimit) throws SQLException {
+            Source source, Connection snapshot, LockWatchdog watchdog, RetryLimit retryLimit, Locker locker)
+            throws SQLException {
         try (Connection writer = source.openConnection()) {
             Installation.readRules(writer);
             return Retries.retryConflicts(retryLimit.timeout(), failureCount -> {
-                if (Horizons.readCandidate(writer).isEmpty()) {
-                    CatalogRecorder.recordCatalog(source, retryLimit);
-                }
                 try {
-                    return pinSnapshot(snapshot, watchdog, writer, failureCount >= FAILURES_BEFORE_RESERVATION);
+                    OptionalLong stateId = locker.acquireLocks(snapshot, writer);
+                    if (stateId.isEmpty()) {
+                        recordChangedCatalog(source, writer, retryLimit);
+                    }
+                    // A feed delivers nothing meanwhile, and a retry would lose its position in a lock's queue.
+                    boolean reservesNumber = stateId.isEmpty() || failureCount >= FAILURES_BEFORE_RESERVATION;
+                    return new PinnedHorizon(
+                            source, snapshot, watchdog, appendSnapshot(snapshot, writer, stateId, reservesNumber));
                 } catch (SQLException e) {
                     if (Retries.isConflict(e)) {
                         snapshot.rollback();
@@ -91,25 +135,17 @@ public final class PinnedHorizon {
         }
     }
 
-    private static PinnedHorizon pinSnapshot(
-            Connection snapshot, LockWatchdog watchdog, Connection writer, boolean reservesNumber) throws SQLException {
-        record Locks(long catalogStateId, String statement) {}
-        // NOWAIT, because waiting for one table while holding another could make a migration fail with a deadlock.
-        Locks locks = Sql.queryOneRow(
-                writer,
-                Sql.getResource(PinnedHorizon.class, "build-lock-statement.sql"),
-                row -> new Locks(row.getLong(1), row.getString(2)));
-        // LOCK takes no snapshot, so the transaction's snapshot is later than the locks.
-        Sql.executeScript(snapshot, "SAVEPOINT locks;" + locks.statement());
+    private static Horizon appendSnapshot(
+            Connection snapshot, Connection writer, OptionalLong stateId, boolean reservesNumber) throws SQLException {
         if (reservesNumber) {
             Sql.executeUpdate(writer, Sql.getResource(PinnedHorizon.class, "reserve-horizon.sql"));
         }
-        Horizon horizon;
         try {
-            horizon = Horizons.appendCandidate(
+            return Horizons.appendCandidate(
                     writer,
                     Horizons.readCandidate(snapshot)
-                            .filter(candidate -> candidate.catalogStateId() == locks.catalogStateId())
+                            .filter(candidate ->
+                                    candidate.catalogStateId() == stateId.orElse(candidate.catalogStateId()))
                             .orElseThrow(() ->
                                     Retries.createConflict("the catalog changed while the tables were being locked")));
         } finally {
@@ -117,15 +153,14 @@ public final class PinnedHorizon {
                 Sql.executeUpdate(writer, Sql.getResource(PinnedHorizon.class, "cancel-reservation.sql"));
             }
         }
-        return new PinnedHorizon(snapshot, watchdog, horizon, locks.statement());
     }
 
     public Position getPosition() {
-        return horizon.position();
+        return point.horizon().position();
     }
 
     public Definition getDefinition() {
-        return definition;
+        return point.definition();
     }
 
     /** Returns the transaction's connection. The caller may create temporary tables, and must not end the transaction. */
@@ -135,51 +170,81 @@ public final class PinnedHorizon {
 
     /** Makes later calls refer to {@code definitionId}, or throws a conflict unless that is the active or the pending one. */
     void selectDefinition(long definitionId) throws SQLException {
-        state = state.selectDefinition(definitionId)
+        CatalogState state = point.state()
+                .selectDefinition(definitionId)
                 .orElseThrow(() -> Retries.createConflict("the rules or the schema changed again"));
-        definition = definitions.findDefinition(definitionId).orElseThrow();
+        point = new FeedPoint(
+                point.horizon(), definitions.findDefinition(definitionId).orElseThrow(), state);
     }
 
-    Horizon getHorizon() {
-        return horizon;
+    FeedPoint getPoint() {
+        return point;
     }
 
-    CatalogState getCatalogState() {
-        return state;
-    }
-
-    /**
-     * Returns the SQL that gives another transaction this snapshot and these locks. Without its own locks, that
-     * transaction could wait behind DDL that waits for this one: a deadlock that PostgreSQL cannot detect.
-     */
-    String exportSnapshot() throws SQLException {
-        // A subtransaction cannot export its snapshot.
-        Sql.executeScript(connection, "RELEASE SAVEPOINT locks");
-        return Sql.queryOneRow(
+    /** Returns those of {@code relations} that it has locked without waiting, and that no DDL has changed since the snapshot. */
+    List<LeafRelation> lockRelations(List<LeafRelation> relations) throws SQLException {
+        if (importStatement == null) {
+            // A subtransaction cannot export its snapshot.
+            importStatement = Sql.queryOneRow(
+                    connection, Sql.getResource(PinnedHorizon.class, "export-snapshot.sql"), row -> row.getString(1));
+            Sql.executeScript(connection, "SAVEPOINT locks");
+        }
+        Sql.queryRows(
                         connection,
-                        Sql.getResource(PinnedHorizon.class, "export-snapshot.sql"),
-                        row -> row.getString(1))
-                + lockStatement;
-    }
-
-    /** Releases the locks on all relations except {@code leafIds}, which belong to the tables {@code tableIds}. */
-    void restrictLocks(long[] tableIds, long[] leafIds, Connection autocommitted) throws SQLException {
-        // Locks can only be released together. The checksums show whether DDL has run before they are taken again.
-        List<String> statements = Sql.queryRows(
-                connection,
-                Sql.getResource(PinnedHorizon.class, "build-leaf-lock-statements.sql"),
-                row -> row.getString(1),
-                (Object) leafIds);
-        lockStatement = String.join(";", statements);
-        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks;" + lockStatement);
-        String query = Sql.getResource(PinnedHorizon.class, "compute-table-checksum.sql");
-        if (!Sql.queryRows(connection, query, row -> row.getLong(1), tableIds, leafIds)
-                .equals(Sql.queryRows(autocommitted, query, row -> row.getLong(1), tableIds, leafIds))) {
-            throw Retries.createConflict("a table changed before its copy at horizon " + horizon.getNumber());
+                        Sql.getResource(PinnedHorizon.class, "lock-available-relations.sql"),
+                        row -> Map.entry(row.getLong(1), row.getString(2)),
+                        (Object) relations.stream().mapToLong(LeafRelation::id).toArray())
+                .forEach(lock -> lockStatements.put(lock.getKey(), lock.getValue()));
+        List<LeafRelation> locked = relations.stream()
+                .filter(relation -> lockStatements.containsKey(relation.id()))
+                .toList();
+        List<Long> pinnedChecksums = readChecksums(connection, locked);
+        try (Connection peer = source.getPeerConnection(connection)) {
+            List<Long> checksums = readChecksums(peer, locked);
+            return IntStream.range(0, locked.size())
+                    .filter(index -> checksums.get(index).equals(pinnedChecksums.get(index)))
+                    .mapToObj(locked::get)
+                    .toList();
         }
     }
 
-    LockWatchdog getWatchdog() {
-        return watchdog;
+    private static List<Long> readChecksums(Connection connection, List<LeafRelation> relations) throws SQLException {
+        return Sql.queryRows(
+                connection,
+                Sql.getResource(PinnedHorizon.class, "compute-leaf-checksums.sql"),
+                row -> row.getLong(1),
+                relations.stream().mapToLong(LeafRelation::id).toArray(),
+                relations.stream().mapToLong(LeafRelation::rootId).toArray());
+    }
+
+    /** Releases the locks of all {@link #lockRelations} calls. PostgreSQL cannot release a single one. */
+    void releaseLocks() throws SQLException {
+        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks");
+        lockStatements.clear();
+    }
+
+    /**
+     * Gives the next transaction of {@code other} this snapshot and these locks. Without its own locks, that transaction could
+     * wait behind DDL that waits for this one: a deadlock that PostgreSQL cannot detect.
+     */
+    void shareSnapshot(Connection other) throws SQLException {
+        watchdog.addSession(other);
+        Sql.executeScript(other, importStatement + String.join(";", lockStatements.values()));
+    }
+
+    /** Follows a read, because output functions use the latest enum labels and composite types, whatever the snapshot is. */
+    void requireUnchangedTypes(List<LeafRelation> relations) throws SQLException {
+        for (int index :
+                relations.stream().mapToInt(LeafRelation::table).distinct().toArray()) {
+            TableFingerprint table = point.state().tables().get(index);
+            if (table.typeVersions().isEmpty()) {
+                continue;
+            }
+            try (Connection peer = source.getPeerConnection(connection)) {
+                if (!TableFingerprint.readTypeVersions(peer, table.id()).containsAll(table.typeVersions())) {
+                    throw Retries.createConflict("a column's type was altered during a table copy");
+                }
+            }
+        }
     }
 }

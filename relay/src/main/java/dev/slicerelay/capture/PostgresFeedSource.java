@@ -13,9 +13,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,10 +40,10 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     private volatile @Nullable Connection connection;
 
     // Owned by the background thread.
-    private final CopyPreemptions backgroundPreemptions;
+    private final ReadContext backgroundContext;
 
     // Owned by the capture thread.
-    private final CopyPreemptions preemptions;
+    private final ReadContext context;
     private String coveredSnapshot = "";
     private @Nullable JournalPrefix prefetchedPrefix;
 
@@ -54,13 +56,22 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
      */
     public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
 
-    public PostgresFeedSource(Source source, Options options) {
+    /** {@code lockWaitListener} is told, on the capture thread, about a table lock for which that thread keeps waiting. */
+    public PostgresFeedSource(Source source, Options options, Consumer<SQLException> lockWaitListener) {
         this.source = source;
         this.options = options;
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
-        preemptions = new CopyPreemptions(retryLimit, lease::beginCopy);
-        backgroundPreemptions = new CopyPreemptions(retryLimit, () -> {});
+        context = new ReadContext(
+                source,
+                options.spillDirectory(),
+                new CopyPreemptions(retryLimit, lease::beginCopy, lockWaitListener),
+                this::recordProgress);
+        backgroundContext = new ReadContext(
+                source,
+                options.spillDirectory(),
+                new CopyPreemptions(retryLimit, () -> {}, _ -> {}),
+                this::requireOpen);
     }
 
     public void startMaintenance() {
@@ -128,7 +139,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         }
         return CatalogState.findState(getConnection(), horizon.get().catalogStateId())
                 .filter(state -> state.definitionId() == definition.id())
-                .map(state -> createReader(definition, horizon.get(), state));
+                .map(state -> createReader(new FeedPoint(horizon.get(), definition, state)));
     }
 
     @Override
@@ -136,32 +147,52 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         lease.beginRebuild(getConnection());
         long startNanos = System.nanoTime();
         LongAdder rowCount = new LongAdder();
-        SourceReader reader = preemptions.runCopy(source, pinned -> {
-            CatalogState state = pinned.getCatalogState();
-            TableCopier copier = new TableCopier(source, pinned);
-            for (int table = 0; table < state.tables().size(); table++) {
-                copier.addRelations(table, state.tables().get(table).leaves().keySet());
-            }
-            LOG.info(
-                    "Copying {} tables at horizon {}",
-                    state.tables().size(),
-                    pinned.getHorizon().getNumber());
-            sink.beginRebuild(pinned.getDefinition());
-            copier.copyInParallel((table, images) -> {
-                recordProgress();
-                rowCount.add(images.size());
-                sink.loadRows(table, images);
-            });
-            return createReader(pinned.getDefinition(), pinned.getHorizon(), state);
+        record Load(FeedPoint point, Set<LeafRelation> omittedRelations) {}
+        Load load = context.preemptions().runPinned(source, Optional.empty(), pinned -> {
+            FeedPoint point = pinned.getPoint();
+            return new Load(
+                    point,
+                    new TableCopier(source, pinned)
+                            .copyTables(
+                                    point.listTables(), () -> beginRebuild(sink, point), (table, partition, images) -> {
+                                        recordProgress();
+                                        rowCount.add(images.size());
+                                        sink.loadRows(table, partition, images);
+                                    }));
         });
+        context.preemptions().resetWaitLimit();
         LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        return reader;
+        return createReader(
+                load.omittedRelations.isEmpty()
+                        ? load.point
+                        : copyOmittedRelations(sink, load.point, load.omittedRelations));
+    }
+
+    private static void beginRebuild(ChangeSink sink, FeedPoint point) {
+        LOG.info(
+                "Copying {} tables at horizon {}",
+                point.state().tables().size(),
+                point.horizon().getNumber());
+        sink.beginRebuild(point.definition());
+    }
+
+    /** Writes the batch that adds {@code relations} to the load at {@code start}, and returns its end. */
+    private FeedPoint copyOmittedRelations(ChangeSink sink, FeedPoint start, Set<LeafRelation> relations)
+            throws SQLException {
+        sink.finishPartialLoad(start.horizon().position());
+        try (ChangeStager stager = new ChangeStager(context, start, start.definition(), new BitSet())) {
+            stager.requireCopies(relations);
+            if (!stager.completeChanges(getConnection())) {
+                throw Retries.createConflict("the rules or the schema changed during the copy");
+            }
+            stager.emitChanges(sink);
+            return stager.getEnd();
+        }
     }
 
     @Override
     public TableLoad copyTables(Definition definition, BitSet tables, LongConsumer progress) throws SQLException {
-        return PostgresTableLoad.copyTables(
-                source, backgroundPreemptions, options.spillDirectory(), definition, tables, progress);
+        return PostgresTableLoad.copyTables(backgroundContext, definition, tables, progress);
     }
 
     @Override
@@ -203,9 +234,8 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                 : JournalPrefix.queryPrefix(getConnection(), horizon.getNumber());
     }
 
-    private SourceReader createReader(Definition definition, Horizon horizon, CatalogState state) {
-        return new PostgresReader(
-                source, this, options.spillDirectory(), preemptions, this::recordProgress, definition, horizon, state);
+    private SourceReader createReader(FeedPoint point) {
+        return new PostgresReader(this, context, point);
     }
 
     private void recordProgress() {

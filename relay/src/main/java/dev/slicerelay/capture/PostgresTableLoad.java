@@ -5,66 +5,46 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /** A {@link TableLoad} in temporary files. It reads the journal by itself, so the feed's batches know only the active tables. */
 final class PostgresTableLoad implements TableLoad {
     private final Source source;
-    private final Path spillDirectory;
-    private final Definition definition;
-    private final CatalogState state;
     private final StagedRows rows;
-    private final StagedChanges changes;
-    private BitSet currentTables;
-    private Horizon horizon;
+    private final ChangeStager changes;
+    private final BitSet currentTables;
 
-    private PostgresTableLoad(
-            Source source, Path spillDirectory, PinnedHorizon pinned, BitSet tables, StagedRows rows) {
-        this.source = source;
-        this.spillDirectory = spillDirectory;
+    private PostgresTableLoad(ReadContext context, FeedPoint point, BitSet tables, StagedRows rows) {
+        source = context.source();
         this.rows = rows;
-        definition = pinned.getDefinition();
-        state = pinned.getCatalogState();
-        horizon = pinned.getHorizon();
         currentTables = (BitSet) tables.clone();
-        changes = new StagedChanges(spillDirectory);
+        BitSet skippedTables = point.listTables();
+        skippedTables.andNot(tables);
+        changes = new ChangeStager(context, point, point.definition(), skippedTables);
     }
 
     /** Implements {@link FeedSource#copyTables}. */
-    static TableLoad copyTables(
-            Source source,
-            CopyPreemptions preemptions,
-            Path spillDirectory,
-            Definition definition,
-            BitSet tables,
-            LongConsumer progress)
+    static TableLoad copyTables(ReadContext context, Definition definition, BitSet tables, LongConsumer progress)
             throws SQLException {
-        StagedRows rows = new StagedRows(spillDirectory, () -> {});
+        StagedRows rows = new StagedRows(context.spillDirectory());
         try {
-            return preemptions.runCopy(source, pinned -> {
+            TableLoad load = context.preemptions().runPinned(context.source(), Optional.empty(), pinned -> {
                 pinned.selectDefinition(definition.id());
-                TableCopier copier = new TableCopier(source, pinned);
-                for (int table : tables.stream().toArray()) {
-                    copier.addRelations(
-                            table,
-                            pinned.getCatalogState()
-                                    .tables()
-                                    .get(table)
-                                    .leaves()
-                                    .keySet());
-                }
-                copier.releaseUnusedLocks();
-                copier.copyInParallel((table, images) -> {
-                    progress.accept(images.size());
-                    rows.acceptRows(table, images);
-                });
-                return new PostgresTableLoad(source, spillDirectory, pinned, tables, rows);
+                BitSet copiedTables = (BitSet) tables.clone();
+                new TableCopier(context.source(), pinned)
+                        .copyTables(tables, () -> {}, (table, partition, images) -> {
+                            progress.accept(images.size());
+                            rows.acceptRows(table, partition, images);
+                        })
+                        .forEach(omitted -> copiedTables.clear(omitted.table()));
+                return new PostgresTableLoad(context, pinned.getPoint(), copiedTables, rows);
             });
+            context.preemptions().resetWaitLimit();
+            return load;
         } catch (SQLException | RuntimeException e) {
             rows.close();
             throw e;
@@ -73,7 +53,7 @@ final class PostgresTableLoad implements TableLoad {
 
     @Override
     public long getHorizon() {
-        return horizon.getNumber();
+        return changes.getEnd().horizon().getNumber();
     }
 
     @Override
@@ -90,17 +70,15 @@ final class PostgresTableLoad implements TableLoad {
     public void readChanges(Position target) throws SQLException, IOException {
         try (Connection connection = CaptureConnections.openConnection(
                 source, Sql.getResource(PostgresTableLoad.class, "feed-settings.sql"))) {
-            Horizon end = Horizons.findHorizon(connection, target)
-                    .orElseThrow(() -> new JournalGapException(horizon.position()));
-            BitSet skippedTables = new BitSet();
-            skippedTables.set(0, state.tables().size());
-            CatalogState.findState(connection, end.catalogStateId())
-                    .flatMap(later -> later.selectDefinition(definition.id()))
-                    .ifPresent(later -> currentTables.stream()
-                            .filter(table -> isExplained(later, table))
-                            .forEach(skippedTables::clear));
-            new JournalReader(source, definition.schema(), state, spillDirectory)
-                    .readBatches(connection, List.of(horizon, end), skippedTables, this::stageBatch);
+            Horizon end = Horizons.findHorizon(connection, target).orElseThrow(() -> new JournalGapException(target));
+            Optional<CatalogState> state = CatalogState.findState(connection, end.catalogStateId())
+                    .flatMap(later ->
+                            later.selectDefinition(changes.getEnd().definition().id()));
+            if (state.isEmpty()) {
+                currentTables.clear();
+            } else {
+                changes.stageJournal(connection, end, state.get());
+            }
         } catch (JournalGapException e) {
             currentTables.clear();
         } catch (SQLException e) {
@@ -109,29 +87,14 @@ final class PostgresTableLoad implements TableLoad {
                 throw e;
             }
             currentTables.clear();
+        } finally {
+            changes.retainExactTables(currentTables);
         }
-    }
-
-    private boolean isExplained(CatalogState later, int table) {
-        TableFingerprint before = state.tables().get(table);
-        TableFingerprint after = later.tables().get(table);
-        return after.preservesRows(before)
-                && after.leaves().size() == before.leaves().size();
-    }
-
-    private void stageBatch(JournalBatch batch) throws IOException {
-        BitSet remainingTables = getCurrentTables();
-        remainingTables.andNot(batch.unreadableTables());
-        // A partly staged batch leaves no table current.
-        currentTables.clear();
-        batch.changes().emitChanges(changes, batch.unreadableTables());
-        currentTables = remainingTables;
-        horizon = batch.horizon();
     }
 
     @Override
     public void emitChanges(RowSink sink) {
-        changes.emitChanges(sink, currentTables);
+        changes.emitChanges(sink);
     }
 
     @Override

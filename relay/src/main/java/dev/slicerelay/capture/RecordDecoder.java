@@ -3,95 +3,115 @@ package dev.slicerelay.capture;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Converts the tuples of the journal query to images, under one catalog state. Not thread-safe. */
+/** Converts the tuples of the journal query to images of one schema. Not thread-safe. */
 final class RecordDecoder {
-    private static final Logger LOG = LoggerFactory.getLogger(RecordDecoder.class);
-
     private final Schema schema;
-    private final CatalogState state;
-    private final Long2IntMap tableOfRelation;
-    private final Long2ObjectOpenHashMap<RecordParser> parsers = new Long2ObjectOpenHashMap<>();
+    private final List<LeafRelation> relations;
+    private final List<RecordLayouts> layouts;
+    private final Long2IntMap leafOfRelationId;
+    private final Int2ObjectOpenHashMap<RecordParser> parsers = new Int2ObjectOpenHashMap<>();
     private final ByteWriter scratch = new ByteWriter();
 
-    /** A change record. One with neither image is unreadable. */
+    /**
+     * The reliable images of a change record.
+     *
+     * @param leaf an index into {@link #getRelations}
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    record ChangeRecord(int table, byte @Nullable [] oldImage, byte @Nullable [] newImage) {}
+    record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage) {}
 
-    RecordDecoder(Schema schema, CatalogState state) {
-        this(schema, state, new Long2IntOpenHashMap());
-        for (int table = 0; table < schema.tables().size(); table++) {
-            for (long relation : state.tables().get(table).leaves().keySet()) {
-                tableOfRelation.put(relation, table);
-            }
-        }
+    /** Creates a decoder that omits the records of all relations but the keys of {@code layouts}. */
+    RecordDecoder(Schema schema, Map<LeafRelation, RecordLayouts> layouts) {
+        this(schema, List.copyOf(layouts.keySet()), List.copyOf(layouts.values()), new Long2IntOpenHashMap());
+        relations.forEach(relation -> leafOfRelationId.put(relation.id(), leafOfRelationId.size()));
     }
 
-    private RecordDecoder(Schema schema, CatalogState state, Long2IntMap tableOfRelation) {
+    private RecordDecoder(
+            Schema schema, List<LeafRelation> relations, List<RecordLayouts> layouts, Long2IntMap leafOfRelationId) {
         this.schema = schema;
-        this.state = state;
-        this.tableOfRelation = tableOfRelation;
+        this.relations = relations;
+        this.layouts = layouts;
+        this.leafOfRelationId = leafOfRelationId;
+    }
+
+    /** Returns the decoder of the batches after {@code point} that have its catalog state. */
+    static RecordDecoder forState(FeedPoint point) {
+        Map<LeafRelation, RecordLayouts> layouts = new LinkedHashMap<>();
+        for (LeafRelation relation : point.listRelations(point.listTables())) {
+            TableFingerprint table = point.state().tables().get(relation.table());
+            TableFingerprint.Leaf leaf = requireNonNull(table.leaves().get(relation.id()));
+            layouts.put(relation, new RecordLayouts(leaf, leaf, table.labels()));
+        }
+        return new RecordDecoder(point.definition().schema(), layouts);
     }
 
     /** Returns a decoder for another thread. */
     RecordDecoder copyDecoder() {
-        return new RecordDecoder(schema, state, tableOfRelation);
+        return new RecordDecoder(schema, relations, layouts, leafOfRelationId);
     }
 
-    /** Omits the records of {@code skippedTables} and of relations that are not captured. */
-    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, BitSet skippedTables) {
+    List<LeafRelation> getRelations() {
+        return relations;
+    }
+
+    /** Returns the table of each of {@link #getRelations}. */
+    List<Table> listTables() {
+        return relations.stream()
+                .map(relation -> schema.getTable(relation.table()))
+                .toList();
+    }
+
+    /** Adds to {@code reads} what must be read from the source in place of the images that are missing or in doubt. */
+    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, RequiredReads reads) {
         List<ChangeRecord> records = new ArrayList<>(tuples.size());
         for (JournalTuple tuple : tuples) {
-            int table = tableOfRelation.getOrDefault(tuple.relation(), -1);
-            if (table >= 0 && !skippedTables.get(table)) {
-                records.add(
-                        tuple.xid() >= state.tables().get(table).firstReliableXid()
-                                ? decodeImages(tuple, table)
-                                : new ChangeRecord(table, null, null));
+            int leaf = leafOfRelationId.getOrDefault(tuple.relation(), -1);
+            if (leaf < 0) {
+                continue;
+            }
+            if (tuple.oldRow() == null && tuple.newRow() == null) {
+                reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
+            } else {
+                records.add(new ChangeRecord(
+                        leaf,
+                        decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads),
+                        decodeImage(leaf, tuple.newRow(), tuple.xid(), reads)));
             }
         }
         return records;
     }
 
-    private ChangeRecord decodeImages(JournalTuple tuple, int table) {
-        long relation = tuple.relation();
-        RecordParser parser = parsers.computeIfAbsent(
-                relation,
-                (long _) -> new RecordParser(
-                        schema,
-                        table,
-                        requireNonNull(state.tables().get(table).leaves().get(relation)),
-                        state.tables().get(table).labels()));
-        try {
-            return new ChangeRecord(
-                    table,
-                    decodeImage(tuple.oldRow(), tuple.xid(), parser),
-                    decodeImage(tuple.newRow(), tuple.xid(), parser));
-        } catch (MalformedDataException e) {
-            // A column's type can change and change back between two horizons.
-            LOG.debug(
-                    "A record of table {} does not match its columns",
-                    schema.getTable(table).getDisplayName(),
-                    e);
-            return new ChangeRecord(table, null, null);
+    private byte @Nullable [] decodeImage(int leaf, @Nullable ByteBuffer text, long xid, RequiredReads reads) {
+        if (text == null) {
+            return null;
         }
-    }
-
-    private byte @Nullable [] decodeImage(@Nullable ByteBuffer text, long xid, RecordParser parser) {
-        return text == null
-                ? null
-                : parser.parseRecord(text.array(), text.arrayOffset(), text.remaining(), xid, scratch);
+        LeafRelation relation = relations.get(leaf);
+        RecordParser parser = parsers.get(leaf);
+        if (parser == null) {
+            parser = new RecordParser(schema, relation.table(), layouts.get(leaf));
+            parsers.put(leaf, parser);
+        }
+        byte[] image = parser.parseRecord(text, xid, scratch);
+        if (image == null && !reads.requiresCopy(relation)) {
+            List<List<String>> keys = parser.listCandidateKeys(text, xid);
+            if (keys.isEmpty()) {
+                reads.requireCopy(relation, "the key of one of its records is in doubt");
+            } else {
+                reads.requireKeys(relation, keys);
+            }
+        }
+        return image;
     }
 }

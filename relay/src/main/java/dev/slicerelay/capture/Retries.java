@@ -67,6 +67,11 @@ public final class Retries {
         return CONTENTION_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
+    static SQLException createLockFailure(String relationName) {
+        return new SQLException(
+                "a source transaction has locked table " + relationName + ", which must be read", "55P03");
+    }
+
     static SQLException createConflict(String message) {
         return new SQLException(message, "40001");
     }

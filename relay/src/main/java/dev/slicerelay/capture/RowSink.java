@@ -1,10 +1,22 @@
 package dev.slicerelay.capture;
 
-/** Receives the changes of rows. The last call for a key decides. */
-public interface RowSink {
-    /** Inserts or replaces a row. An image equal to the stored one has no effect. */
-    void upsertRow(int table, byte[] image);
+import java.util.Set;
 
-    /** Deletes a row, if it exists. */
-    void deleteRow(int table, byte[] key);
+/**
+ * Receives the row changes of a batch. The last call for a key decides.
+ *
+ * <p>Each row belongs to the partition of its last upsert. A partition is named by the 32 bits of its object id.
+ */
+public interface RowSink {
+    /** The partition of every row of a table that is not partitioned. */
+    int UNPARTITIONED = 0;
+
+    /** Inserts or replaces a row. An image equal to the stored one changes at most its partition. */
+    void upsertRow(int table, int partition, byte[] image);
+
+    /** Deletes a row, if it exists and belongs to {@code partition}. */
+    void deleteRow(int table, int partition, byte[] key);
+
+    /** Deletes each row of {@code partitions} that is not upserted between this call and the commit. */
+    void replacePartitions(int table, Set<Integer> partitions);
 }

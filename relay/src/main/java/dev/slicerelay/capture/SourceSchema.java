@@ -31,7 +31,8 @@ final class SourceSchema {
             "create-segment-functions.sql",
             "create-trigger-functions.sql",
             "create-trigger-change-functions.sql",
-            "create-horizon-functions.sql");
+            "create-horizon-functions.sql",
+            "create-copy-functions.sql");
 
     private SourceSchema() {}
 

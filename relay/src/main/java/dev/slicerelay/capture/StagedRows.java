@@ -8,38 +8,29 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The rows of a table copy, kept from the sink until the copy is complete. A copy that DDL or a lost connection ends is
- * therefore repeated, whereas an interrupted batch would need a rebuild. Several threads may add rows.
+ * The rows of a background copy, which the capture thread passes to the sink in blocks. Several threads may add rows.
  */
 final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
     private static final int MAX_HEAP_BYTES = 16 << 20;
 
     private final SpillBuffer storage;
-    private final Runnable cancellationCheck;
+
     private final List<Block> blocks = new ArrayList<>();
 
     private int emittedBlockCount;
 
-    private record Block(int table, SpillBuffer.Handle images) {}
+    private record Block(int table, int partition, SpillBuffer.Handle images) {}
 
-    StagedRows(Path spillDirectory, Runnable cancellationCheck) {
+    StagedRows(Path spillDirectory) {
         storage = new SpillBuffer(spillDirectory, MAX_HEAP_BYTES);
-        this.cancellationCheck = cancellationCheck;
     }
 
     @Override
-    public void acceptRows(int table, List<byte[]> images) {
-        cancellationCheck.run();
+    public void acceptRows(int table, int partition, List<byte[]> images) {
         ByteWriter output = new ByteWriter();
         output.writeList(images, output::writeBytes);
         synchronized (blocks) {
-            blocks.add(new Block(table, storage.writeBytes(output.toByteArray())));
-        }
-    }
-
-    void emitRows(RowSink sink) {
-        while (emitBlock((table, images) -> images.forEach(image -> sink.upsertRow(table, image))) > 0) {
-            cancellationCheck.run();
+            blocks.add(new Block(table, partition, storage.writeBytes(output.toByteArray())));
         }
     }
 
@@ -51,7 +42,7 @@ final class StagedRows implements TableCopier.BlockConsumer, AutoCloseable {
         Block block = blocks.get(emittedBlockCount++);
         ByteReader input = new ByteReader(storage.readBytes(block.images()));
         List<byte[]> images = input.readList(input::readBytes);
-        consumer.acceptRows(block.table(), images);
+        consumer.acceptRows(block.table(), block.partition(), images);
         return images.size();
     }
 

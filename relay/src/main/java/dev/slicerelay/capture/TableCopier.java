@@ -1,14 +1,22 @@
 package dev.slicerelay.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Copies relations at a pinned horizon, in ranges of pages that several connections read in parallel. */
 final class TableCopier {
@@ -18,85 +26,92 @@ final class TableCopier {
 
     private final Source source;
     private final PinnedHorizon pinned;
-    private final List<PageRange> ranges = new ArrayList<>();
-    private long totalPageCount;
 
     @FunctionalInterface
     interface BlockConsumer {
-        void acceptRows(int table, List<byte[]> images);
+        void acceptRows(int table, int partition, List<byte[]> images);
     }
 
-    private record Relation(long id, String sqlName, long pageCount) {}
+    private record Relation(LeafRelation leaf, String sqlName, long pageCount) {}
 
-    private record PageRange(int table, Relation relation, long firstPage) {}
+    private record PageRange(Relation relation, long firstPage) {}
 
     TableCopier(Source source, PinnedHorizon pinned) {
         this.source = source;
         this.pinned = pinned;
     }
 
-    /** Schedules the leaf relations {@code leafIds} of the table at index {@code table}. */
-    void addRelations(int table, Set<Long> leafIds) throws SQLException {
-        if (leafIds.isEmpty()) {
-            return;
-        }
-        List<Relation> relations = Sql.queryRows(
+    /**
+     * Copies the relations of {@code tables} that it can lock, and returns the others. It fails before {@code startListener} runs
+     * if a large one is locked, because adding that one later would be slow.
+     */
+    Set<LeafRelation> copyTables(BitSet tables, Runnable startListener, BlockConsumer consumer) throws SQLException {
+        List<LeafRelation> relations = pinned.getPoint().listRelations(tables);
+        List<LeafRelation> locked = pinned.lockRelations(relations);
+        Optional<String> largeName = Sql.queryFirstRow(
                 pinned.getConnection(),
-                Sql.getResource(TableCopier.class, "read-page-counts.sql"),
-                row -> new Relation(row.getLong(1), row.getString(2), row.getLong(3)),
-                (Object) leafIds.stream().mapToLong(Long::longValue).toArray());
-        for (Relation relation : relations) {
-            totalPageCount += relation.pageCount();
-            for (long page = 0; page < relation.pageCount(); page += PAGES_PER_RANGE) {
-                ranges.add(new PageRange(table, relation, page));
-            }
+                Sql.getResource(TableCopier.class, "find-large-relation.sql"),
+                row -> row.getString(1),
+                subtractRelations(relations, locked).stream()
+                        .mapToLong(LeafRelation::id)
+                        .toArray(),
+                PAGES_PER_RANGE);
+        if (largeName.isPresent()) {
+            throw Retries.createLockFailure(largeName.get());
         }
+        startListener.run();
+        return subtractRelations(relations, copyRelations(locked, consumer));
     }
 
-    /** Lets DDL proceed on the relations that have no scheduled pages. */
-    void releaseUnusedLocks() throws SQLException {
-        List<TableFingerprint> tables = pinned.getCatalogState().tables();
-        try (Connection connection = source.getPeerConnection(pinned.getConnection())) {
-            pinned.restrictLocks(
-                    ranges.stream()
-                            .mapToLong(range -> tables.get(range.table()).id())
-                            .distinct()
-                            .toArray(),
-                    ranges.stream()
-                            .mapToLong(range -> range.relation().id())
-                            .distinct()
-                            .toArray(),
-                    connection);
-        }
+    private static Set<LeafRelation> subtractRelations(List<LeafRelation> relations, List<LeafRelation> removed) {
+        Set<LeafRelation> difference = new LinkedHashSet<>(relations);
+        removed.forEach(difference::remove);
+        return difference;
     }
 
-    /** Output functions read the latest enum labels and composite types, whatever the snapshot is. */
-    private void requireUnchangedTypes() throws SQLException {
-        try (Connection connection = source.getPeerConnection(pinned.getConnection())) {
-            for (TableFingerprint table : pinned.getCatalogState().tables()) {
-                if (!table.typeVersions().isEmpty()
-                        && !TableFingerprint.readTypeVersions(connection, table.id())
-                                .containsAll(table.typeVersions())) {
-                    throw Retries.createConflict("a column's type was altered during a table copy");
-                }
-            }
+    /**
+     * Copies relations that {@link PinnedHorizon#lockRelations} has returned. The small ones come first and are then unlocked, so that
+     * their DDL does not cancel a long copy.
+     *
+     * @return the copied relations, which lack a large one if DDL took its lock between the two phases
+     */
+    List<LeafRelation> copyRelations(List<LeafRelation> leaves, BlockConsumer consumer) throws SQLException {
+        Map<Boolean, List<Relation>> byLargeSize = Sql.queryRows(
+                        pinned.getConnection(),
+                        Sql.getResource(TableCopier.class, "read-page-counts.sql"),
+                        row -> new Relation(leaves.get(row.getInt(1)), row.getString(2), row.getLong(3)),
+                        (Object) leaves.stream().mapToLong(LeafRelation::id).toArray())
+                .stream()
+                .collect(Collectors.partitioningBy(relation -> relation.pageCount() > PAGES_PER_RANGE));
+        List<LeafRelation> copied = new ArrayList<>(copyInParallel(requireNonNull(byLargeSize.get(false)), consumer));
+        List<Relation> large = requireNonNull(byLargeSize.get(true));
+        if (!large.isEmpty()) {
+            pinned.releaseLocks();
+            Set<LeafRelation> locked = Set.copyOf(
+                    pinned.lockRelations(large.stream().map(Relation::leaf).toList()));
+            copied.addAll(copyInParallel(
+                    large.stream()
+                            .filter(relation -> locked.contains(relation.leaf()))
+                            .toList(),
+                    consumer));
         }
+        return copied;
     }
 
-    /** Copies the scheduled relations on several threads, all of which have ended when this method returns. */
-    void copyInParallel(BlockConsumer consumer) throws SQLException {
+    private List<LeafRelation> copyInParallel(List<Relation> relations, BlockConsumer consumer) throws SQLException {
         // Interleaving the relations keeps the threads from contending for one table of the consumer.
-        List<PageRange> interleaved = ranges.stream()
+        List<PageRange> ranges = relations.stream()
+                .flatMap(relation -> LongStream.range(0, Math.ceilDiv(relation.pageCount(), PAGES_PER_RANGE))
+                        .mapToObj(index -> new PageRange(relation, index * PAGES_PER_RANGE)))
                 .sorted(Comparator.comparingDouble(
                         range -> (double) range.firstPage() / range.relation().pageCount()))
                 .toList();
-        String importScript = pinned.exportSnapshot();
-        new ParallelRead<>(source, interleaved, (connection, range) -> copyRange(connection, range, consumer))
-                .readRanges(pinned.getConnection(), Math.ceilDiv(totalPageCount, PAGES_PER_RANGE), connection -> {
-                    pinned.getWatchdog().addSession(connection);
-                    Sql.executeScript(connection, importScript);
-                });
-        requireUnchangedTypes();
+        long pageCount = relations.stream().mapToLong(Relation::pageCount).sum();
+        new ParallelRead<>(source, ranges, (connection, range) -> copyRange(connection, range, consumer))
+                .readRanges(pinned.getConnection(), Math.ceilDiv(pageCount, PAGES_PER_RANGE), pinned::shareSnapshot);
+        List<LeafRelation> leaves = relations.stream().map(Relation::leaf).toList();
+        pinned.requireUnchangedTypes(leaves);
+        return leaves;
     }
 
     private void copyRange(Connection connection, PageRange range, BlockConsumer consumer) throws SQLException {
@@ -104,9 +119,9 @@ final class TableCopier {
         Relation relation = range.relation();
         String fromClause = "ONLY " + relation.sqlName() + " member WHERE ctid >= '(" + range.firstPage()
                 + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
-        BlockBuffer buffer = new BlockBuffer(range.table(), consumer);
+        BlockBuffer buffer = new BlockBuffer(relation.leaf(), consumer);
         try {
-            RowStream.streamRows(connection, schema, range.table(), fromClause, buffer::addImage);
+            RowStream.streamRows(connection, schema, relation.leaf().table(), fromClause, buffer::addImage);
         } catch (SQLException e) {
             throw Source.isDataError(e)
                     ? new SQLException(
@@ -117,25 +132,18 @@ final class TableCopier {
                     : e;
         }
         buffer.flushBlock();
-        // A table lock does not prevent renaming the table's schema, after which the name may denote another table.
-        if (!Sql.queryRows(
-                        connection,
-                        Sql.getResource(TableCopier.class, "resolve-relation.sql"),
-                        row -> row.getLong(1),
-                        relation.sqlName())
-                .contains(relation.id())) {
-            throw Retries.createConflict("the schema of table " + relation.sqlName() + " was renamed during its copy");
-        }
+        RelationNames.requireSameRelation(
+                connection, relation.sqlName(), relation.leaf().id());
     }
 
     private static final class BlockBuffer {
-        private final int table;
+        private final LeafRelation leaf;
         private final BlockConsumer consumer;
         private List<byte[]> images = new ArrayList<>();
         private long byteCount;
 
-        BlockBuffer(int table, BlockConsumer consumer) {
-            this.table = table;
+        BlockBuffer(LeafRelation leaf, BlockConsumer consumer) {
+            this.leaf = leaf;
             this.consumer = consumer;
         }
 
@@ -149,7 +157,7 @@ final class TableCopier {
 
         void flushBlock() {
             if (!images.isEmpty()) {
-                consumer.acceptRows(table, images);
+                consumer.acceptRows(leaf.table(), leaf.getPartition(), images);
                 images = new ArrayList<>(images.size());
                 byteCount = 0;
             }

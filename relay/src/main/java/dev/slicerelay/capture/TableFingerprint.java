@@ -1,85 +1,138 @@
 package dev.slicerelay.capture;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.slicerelay.rules.TableIdentity;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog facts that reveal a change of a table's rows that fired no trigger.
+ * The catalog facts that reveal a change of a table's rows that fired no trigger. {@link DecisionTable} compares two.
  *
  * @param leaves the relations that store the rows, by object id: the partitions, or the table itself
- * @param typeVersions one entry for each enum label and composite type that the columns use
- * @param firstReliableXid records of earlier transactions may have an obsolete text form. ALTER TYPE locks no table, so
- *     a writer can commit such a record after the type has changed.
+ * @param typeVersions one entry for each enum label and composite type that the columns use: its object id, a slash, and
+ *     its version
  */
-record TableFingerprint(
-        long id, Map<Long, Leaf> leaves, Set<String> typeVersions, long firstReliableXid, LabelHistory labels) {
+@JsonIgnoreProperties("firstReliableXid")
+record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, LabelHistory labels) {
     private static final String READ_LEAVES = Sql.getResource(TableFingerprint.class, "read-fingerprints.sql");
     private static final String READ_TYPE_VERSIONS = Sql.getResource(TableFingerprint.class, "read-type-versions.sql");
 
     TableFingerprint {
-        // Absent from the states of source schema 3.
-        labels = requireNonNullElse(labels, LabelHistory.EMPTY);
+        // A state of source schema 3 is read only as the predecessor of the next one, in which all its labels then
+        // count as new.
+        if (labels == null) {
+            labels = LabelHistory.EMPTY;
+            typeVersions = Set.of();
+            leaves = Map.of();
+        }
     }
 
     /**
      * A relation that stores rows.
      *
-     * @param version the file node, the trigger's version, the column types and the expressions of virtual columns
-     * @param columnIds for each field of a change record, the id of its column
+     * @param triggerVersion changes with the capture trigger, except when slicerelay replaces its function
+     * @param attributeCount includes dropped columns
+     * @param attributes in the order of the fields of a change record
      */
-    record Leaf(String version, List<Integer> columnIds) {}
+    @JsonIgnoreProperties({"version", "columnIds"})
+    record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes) {
+        Attribute getAttribute(int columnId) {
+            return requireNonNull(findAttribute(attribute -> attribute.columnId() == columnId));
+        }
+
+        @Nullable
+        Attribute findAttributeByNumber(int number) {
+            return findAttribute(attribute -> attribute.number() == number);
+        }
+
+        private @Nullable Attribute findAttribute(Predicate<Attribute> predicate) {
+            return attributes.stream().filter(predicate).findFirst().orElse(null);
+        }
+    }
 
     /** Reads the fingerprint in the snapshot of {@code connection}. {@code previous} is the last stored one. */
     static TableFingerprint readFingerprint(
             Connection connection, TableIdentity identity, @Nullable TableFingerprint previous) throws SQLException {
         long tableId = identity.relationId();
-        Map<Long, Leaf> leaves = Sql.queryRows(
-                        connection,
-                        READ_LEAVES,
-                        row -> Map.entry(
-                                row.getLong(1), new Leaf(row.getString(2), identity.getColumnIds(List.of((Integer[])
-                                        row.getArray(3).getArray())))),
-                        tableId)
-                .stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         Set<String> typeVersions = readTypeVersions(connection, tableId);
         TableFingerprint earlier =
-                requireNonNullElse(previous, new TableFingerprint(tableId, Map.of(), Set.of(), 0, LabelHistory.EMPTY));
-        long xid = typeVersions.equals(earlier.typeVersions)
+                requireNonNullElse(previous, new TableFingerprint(tableId, Map.of(), Set.of(), LabelHistory.EMPTY));
+        long xid = earlier.typeVersions.containsAll(typeVersions)
                 ? earlier.labels.lastAdditionXid()
                 : Sql.queryLong(connection, Sql.getResource(TableFingerprint.class, "read-transaction-id.sql"));
         return new TableFingerprint(
                 tableId,
-                leaves,
+                readLeaves(connection, identity),
                 typeVersions,
-                typeVersions.containsAll(earlier.typeVersions) ? earlier.firstReliableXid : xid,
                 typeVersions.isEmpty()
                         ? LabelHistory.EMPTY
                         : earlier.labels.readNext(connection, identity, earlier.typeVersions, xid));
+    }
+
+    private static Map<Long, Leaf> readLeaves(Connection connection, TableIdentity identity) throws SQLException {
+        record LeafColumn(long leafId, Leaf leaf, Attribute attribute) {}
+        Map<Long, Leaf> leaves = new TreeMap<>();
+        for (LeafColumn column : Sql.queryRows(
+                connection,
+                READ_LEAVES,
+                row -> new LeafColumn(
+                        row.getLong("id"),
+                        new Leaf(
+                                row.getLong("relfilenode"),
+                                requireNonNullElse(row.getString("trigger_version"), ""),
+                                row.getInt("relnatts"),
+                                new ArrayList<>()),
+                        mapAttribute(row, identity)),
+                identity.relationId())) {
+            leaves.computeIfAbsent(column.leafId, _ -> column.leaf).attributes.add(column.attribute);
+        }
+        return leaves;
+    }
+
+    private static Attribute mapAttribute(ResultSet row, TableIdentity identity) throws SQLException {
+        return new Attribute(
+                row.getInt("attnum"),
+                identity.getColumnId(row.getInt("number")),
+                row.getLong("type_id"),
+                Attribute.TextForm.valueOf(row.getString("text_form")),
+                row.getLong("expression_id"),
+                row.getLong("version"),
+                row.getString("missing_value"));
     }
 
     static Set<String> readTypeVersions(Connection connection, long tableId) throws SQLException {
         return Set.copyOf(Sql.queryRows(connection, READ_TYPE_VERSIONS, row -> row.getString(1), tableId));
     }
 
-    /** Returns whether the journal, read under {@code earlier}, explains every change to its leaves. */
-    boolean preservesRows(TableFingerprint earlier) {
-        return continuesLeaves(earlier) && labels.lastAdditionXid() == earlier.labels.lastAdditionXid();
+    /** Returns whether {@code laterVersions} has another version of one of this fingerprint's labels or composite types. */
+    boolean hasAlteredType(Set<String> laterVersions) {
+        Set<String> objectIds =
+                typeVersions.stream().map(TableFingerprint::getObjectId).collect(Collectors.toSet());
+        return laterVersions.stream()
+                .anyMatch(version -> !typeVersions.contains(version) && objectIds.contains(getObjectId(version)));
     }
 
-    /** As {@link #preservesRows}, for a journal that is read under this fingerprint. Leaves may have been added. */
-    boolean continuesLeaves(TableFingerprint earlier) {
-        return firstReliableXid == earlier.firstReliableXid
-                && typeVersions.containsAll(earlier.typeVersions)
-                && leaves.entrySet().containsAll(earlier.leaves.entrySet());
+    private static String getObjectId(String typeVersion) {
+        return typeVersion.substring(0, typeVersion.indexOf('/'));
+    }
+
+    /** Returns the leaves of this table, which has the index {@code table} in its schema. */
+    List<LeafRelation> listRelations(int table) {
+        return leaves.keySet().stream()
+                .map(leafId -> new LeafRelation(table, id, leafId))
+                .toList();
     }
 }

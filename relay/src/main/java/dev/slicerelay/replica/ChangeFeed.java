@@ -82,6 +82,11 @@ public final class ChangeFeed implements AutoCloseable {
         isStopping = true;
     }
 
+    /** Reports a table lock for which the current step keeps waiting. */
+    void reportLockWait(SQLException wait) {
+        var _ = failures.reportFailure(wait, reachedHorizon);
+    }
+
     /** Polls the source once, applies its batches and continues a preparation. Returns the delay before the next call. */
     public Duration runStep() {
         try {

@@ -19,7 +19,7 @@ public final class FeedThread implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
 
     public FeedThread(Source source, ChangeSink sink, PostgresFeedSource.Options options) {
-        this.source = new PostgresFeedSource(source, options);
+        this.source = new PostgresFeedSource(source, options, wait -> getFeed().reportLockWait(wait));
         feed = new ChangeFeed(this.source, sink, System::nanoTime, background);
     }
 

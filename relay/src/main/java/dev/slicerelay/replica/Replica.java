@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -97,26 +98,31 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     @Override
-    public void loadRows(int table, List<byte[]> images) {
-        requireNonNull(mirror).loadRows(table, images);
+    public void loadRows(int table, int partition, List<byte[]> images) {
+        requireNonNull(mirror).loadRows(table, partition, images);
         loadedRowCount.add(images.size());
     }
 
     @Override
-    public void upsertRow(int table, byte[] image) {
-        lockMirror().upsertRow(table, image);
+    public void finishPartialLoad(Position position) {
+        lockMirror().commitBatch(position);
+    }
+
+    @Override
+    public void upsertRow(int table, int partition, byte[] image) {
+        lockMirror().upsertRow(table, partition, image);
         changeCount.increment();
     }
 
     @Override
-    public void deleteRow(int table, byte[] key) {
-        lockMirror().deleteRow(table, key);
+    public void deleteRow(int table, int partition, byte[] key) {
+        lockMirror().deleteRow(table, partition, key);
         changeCount.increment();
     }
 
     @Override
-    public void replaceTable(int table) {
-        lockMirror().replaceTable(table);
+    public void replacePartitions(int table, Set<Integer> partitions) {
+        lockMirror().replacePartitions(table, partitions);
     }
 
     @Override
@@ -135,8 +141,8 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     @Override
-    public void loadPendingRows(int table, List<byte[]> images) {
-        requireNonNull(mirror).loadPendingRows(table, 0, images);
+    public void loadPendingRows(int table, int partition, List<byte[]> images) {
+        requireNonNull(mirror).loadPendingRows(table, partition, images);
     }
 
     @Override

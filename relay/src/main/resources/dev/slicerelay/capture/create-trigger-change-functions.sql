@@ -71,10 +71,18 @@ BEGIN
     END LOOP;
 END $$;
 
+-- For each trigger that create_trigger has replaced under its table's lock, the version that it had before. No write has escaped
+-- between the two, so fingerprints use that one.
+CREATE TABLE IF NOT EXISTS slicerelay.replaced_trigger (
+    version text PRIMARY KEY,
+    original_version text NOT NULL
+);
+
 -- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
 CREATE OR REPLACE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     trigger_name text;
+    original_versions text[];
 BEGIN
     PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_relations(root) id;
     IF NOT slicerelay.is_captured(root) THEN
@@ -84,6 +92,10 @@ BEGIN
     IF slicerelay.is_captured(root) THEN
         RETURN;
     END IF;
+    original_versions := ARRAY(
+        SELECT coalesce(original_version, version)
+        FROM slicerelay.list_relations(root) id JOIN slicerelay.capture_trigger ON relation = id
+        LEFT JOIN slicerelay.replaced_trigger USING (version));
     FOR trigger_name IN
         SELECT unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
         FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay'
@@ -93,6 +105,11 @@ BEGIN
             FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root)));
         PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name));
     END LOOP;
+    DELETE FROM slicerelay.replaced_trigger WHERE version NOT IN (SELECT version FROM slicerelay.capture_trigger);
+    -- A version begins with the trigger's object id, which a replacement keeps.
+    INSERT INTO slicerelay.replaced_trigger
+    SELECT version, original FROM slicerelay.capture_trigger, unnest(original_versions) original
+    WHERE split_part(version, '/', 1) = split_part(original, '/', 1) AND version <> original ON CONFLICT DO NOTHING;
     PERFORM slicerelay.update_trigger_privileges();
 END $$;
 

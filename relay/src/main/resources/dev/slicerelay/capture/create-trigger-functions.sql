@@ -125,15 +125,17 @@ CREATE OR REPLACE FUNCTION slicerelay.list_types(root oid) RETURNS SETOF oid LAN
     TABLE used
 $$;
 
--- The cheapest trigger function that is exact for a table. Relays normalize the zone of a plain timestamptz column.
+-- Whether a type's text depends on no setting that capture_1 leaves to the writer. Relays normalize the zone of a timestamptz.
+CREATE OR REPLACE FUNCTION slicerelay.has_fixed_text(type_id oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT typtype = 'e' OR oid = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, uuid,
+        json, jsonb, date, time, timestamp, timestamptz, int4[], int8[], text[]}'::regtype[])
+    FROM pg_type WHERE oid = type_id
+$$;
+
+-- The cheapest trigger function that is exact for a table.
 CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS integer LANGUAGE sql STABLE AS $$
-    SELECT coalesce(max(CASE
-        WHEN a.attgenerated = 'v' THEN 3
-        WHEN t.typtype = 'e' OR t.oid = ANY ('{bool, int2, int4, int8, numeric, float4, float8, text, varchar, bpchar, uuid,
-            json, jsonb, date, time, timestamp, timestamptz, int4[], int8[], text[]}'::regtype[]) THEN 1
-        ELSE 2 END), 1)
-    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
-    WHERE a.attrelid = root AND a.attnum > 0
+    SELECT coalesce(max(CASE WHEN attgenerated = 'v' THEN 3 WHEN slicerelay.has_fixed_text(atttypid) THEN 1 ELSE 2 END), 1)
+    FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
 $$;
 
 CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$

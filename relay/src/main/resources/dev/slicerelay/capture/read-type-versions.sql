@@ -3,6 +3,6 @@ SELECT version
 FROM slicerelay.list_types(?::oid) id JOIN pg_type t ON t.oid = id, LATERAL (
     SELECT oid || '/' || xmin FROM pg_enum WHERE enumtypid = t.oid
     UNION ALL
-    SELECT attrelid || ':' || string_agg(atttypid::text, ',' ORDER BY attnum)
+    SELECT attrelid || '/' || string_agg(atttypid::text, ',' ORDER BY attnum)
     FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 GROUP BY attrelid
 ) versions(version)

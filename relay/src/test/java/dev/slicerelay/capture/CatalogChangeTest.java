@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes of the catalog, and row changes that fire no trigger. */
 class CatalogChangeTest {
+    private static final String PARTITION = "partition of sale";
+
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TYPE grade AS ENUM ('low', 'high');
             CREATE TYPE size AS (width integer);
@@ -62,13 +64,15 @@ class CatalogChangeTest {
                         .map(RecordingSink.Commit::tables)
                         .distinct())
                 .hasSize(2);
-        assertChange("TRUNCATE sale_1", "sale");
+        assertChange("TRUNCATE sale_1", PARTITION);
     }
 
     @Test
     void routineMaintenanceCopiesNothing() {
         for (String statement : List.of(
                 "VACUUM FREEZE",
+                "VACUUM FULL price, sale",
+                "CLUSTER price USING price_pkey",
                 "ANALYZE",
                 "CREATE INDEX ON price (amount)",
                 "CREATE INDEX CONCURRENTLY ON price (note)",
@@ -108,28 +112,26 @@ class CatalogChangeTest {
                 ALTER TABLE sale_2 DROP dropped;
                 INSERT INTO sale_2 VALUES ('filled', 21);
                 ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (20) TO (30);
-                UPDATE sale SET id = 22 WHERE id = 1""");
+                UPDATE sale SET id = 22 WHERE id = 1""", PARTITION);
         assertChange("UPDATE sale SET note = note || '!'");
         assertChange("""
                 CREATE TABLE sale_3 PARTITION OF sale DEFAULT PARTITION BY HASH (id);
                 CREATE TABLE sale_3_0 PARTITION OF sale_3 FOR VALUES WITH (MODULUS 1, REMAINDER 0);
-                INSERT INTO sale VALUES (99, 'nested')""");
-        assertChange("ALTER TABLE sale DETACH PARTITION sale_3", "sale");
+                INSERT INTO sale VALUES (99, 'nested')""", PARTITION);
+        assertChange("ALTER TABLE sale DETACH PARTITION sale_3", PARTITION);
         assertChange("""
                 ALTER TABLE sale DETACH PARTITION sale_0; UPDATE sale_0 SET note = 'detached';
-                ALTER TABLE sale ATTACH PARTITION sale_0 FOR VALUES FROM (0) TO (10)""", "sale");
-        assertChange("ALTER TABLE sale DETACH PARTITION sale_1 CONCURRENTLY", "sale");
-        assertChange("UPDATE sale_1 SET note = 'ignored'; DROP TABLE sale_2", "sale");
+                ALTER TABLE sale ATTACH PARTITION sale_0 FOR VALUES FROM (0) TO (10)""", PARTITION);
+        assertChange("ALTER TABLE sale DETACH PARTITION sale_1 CONCURRENTLY", PARTITION);
+        assertChange("UPDATE sale_1 SET note = 'ignored'; DROP TABLE sale_2", PARTITION);
         assertThat(feed.getRows("sale")).containsExactly("3|detached");
     }
 
     @Test
     void followsColumnChanges() {
-        for (String statement : List.of("ADD extra integer DEFAULT 5", "DROP note", "ALTER amount TYPE bigint")) {
-            assertChange(
-                    "UPDATE price SET amount = 1; ALTER TABLE price " + statement
-                            + "; UPDATE price SET amount = 7 WHERE id = 1; UPDATE sale SET note = note || '.'",
-                    "price");
+        for (String statement : List.of("ADD extra integer DEFAULT 5", "DROP note")) {
+            assertChange("UPDATE price SET amount = 1; ALTER TABLE price " + statement
+                    + "; UPDATE price SET amount = 7 WHERE id = 1; UPDATE sale SET note = note || '.'");
             assertChange("UPDATE price SET amount = 2");
         }
         assertChange(
@@ -139,9 +141,8 @@ class CatalogChangeTest {
         assertChange("ALTER TABLE price ALTER product_id TYPE bigint", "price");
         assertChange("ALTER TABLE price ALTER amount TYPE bigint USING amount * 100", "price");
         assertChange(
-                "UPDATE price SET amount = 3; ALTER TABLE price ADD temporary text; UPDATE price SET amount = 4; ALTER TABLE price DROP temporary",
-                "price");
-        assertChange("ALTER TABLE price ADD span interval", "price");
+                "UPDATE price SET amount = 3; ALTER TABLE price ADD temporary text; UPDATE price SET amount = 4; ALTER TABLE price DROP temporary");
+        assertChange("ALTER TABLE price ADD span interval");
         assertChange("SET IntervalStyle = iso_8601; UPDATE price SET span = '1 day'");
         assertChange(
                 "CREATE SCHEMA \"Other\"; ALTER TABLE price RENAME TO \"Ta?ri'ff\"; ALTER TABLE \"Ta?ri'ff\" SET SCHEMA \"Other\"");
@@ -157,7 +158,7 @@ class CatalogChangeTest {
         TestFeed.installRules(database, rules.replace("10", "20"));
         feed.assertCopies();
         TestFeed.installRules(database, rules + "tables: {product: {exclude_columns: [code]}}\n");
-        feed.assertCopies("product");
+        feed.assertCopies();
         TestFeed.installRules(database, rules);
         feed.assertCopies("product");
         TestFeed.installRules(database, rules.replace("column: id", "column: amount"));
@@ -169,7 +170,7 @@ class CatalogChangeTest {
         assertChange(
                 "ALTER TABLE price DISABLE TRIGGER USER; UPDATE price SET amount = 1; ALTER TABLE price ENABLE TRIGGER USER",
                 "price");
-        assertChange("ALTER TABLE sale_1 DISABLE TRIGGER USER; UPDATE sale SET note = 'disabled'", "sale");
+        assertChange("ALTER TABLE sale_1 DISABLE TRIGGER USER; UPDATE sale SET note = 'disabled'", PARTITION);
         String name = database.queryRows(
                         "SELECT name FROM slicerelay.capture_trigger WHERE relation = 'price'::regclass")
                 .getFirst();
@@ -223,7 +224,7 @@ class CatalogChangeTest {
             assertChange("ALTER TYPE grade RENAME VALUE 'low' TO 'basic'", "product");
             writer.commit();
         }
-        feed.assertCopies("product");
+        feed.assertCopies();
         assertChange("UPDATE product SET code = code || '!'");
     }
 
@@ -295,7 +296,10 @@ class CatalogChangeTest {
     @CsvSource({"STORED, 150000", "VIRTUAL, 180000"})
     void capturesGeneratedColumns(String kind, int minimumVersion) {
         assumeTrue(database.queryLong("SHOW server_version_num") >= minimumVersion);
-        assertChange("ALTER TABLE sale ADD third numeric(6, 2) GENERATED ALWAYS AS (10.0 / id) " + kind, "sale");
+        assertChange(
+                "ALTER TABLE sale ADD third numeric(6, 2) GENERATED ALWAYS AS (10.0 / id) " + kind,
+                PARTITION,
+                PARTITION);
         assertChange(
                 "UPDATE sale SET id = 3 WHERE id = 1; DELETE FROM sale WHERE id = 2; INSERT INTO sale VALUES (4, NULL)");
         assertThat(feed.getRows("sale")).contains("3|a|3.33");

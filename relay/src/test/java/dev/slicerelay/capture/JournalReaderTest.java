@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -53,19 +52,12 @@ class JournalReaderTest {
         try (Source source = Source.open(database.jdbcUrl());
                 Connection connection = source.openConnection()) {
             List<Position> positions = writeBacklog(source);
-            new JournalReader(
-                            source,
-                            Installation.readDefinition(source).schema(),
-                            CatalogState.findLatestState(connection).orElseThrow(),
-                            directory)
-                    .readBatches(
-                            connection,
-                            Horizons.readRange(
-                                    connection,
-                                    positions.getFirst().horizon() - 1,
-                                    positions.getLast().horizon()),
-                            new BitSet(),
-                            consumer);
+            List<Horizon> horizons = Horizons.readRange(
+                    connection,
+                    positions.getFirst().horizon() - 1,
+                    positions.getLast().horizon());
+            TestFeed.createJournalReader(source, connection, horizons.getFirst(), directory)
+                    .readBatches(connection, horizons, consumer);
         }
     }
 

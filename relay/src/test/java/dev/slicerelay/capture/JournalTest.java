@@ -18,7 +18,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -79,16 +78,12 @@ class JournalTest {
             database.execute("UPDATE item SET version = 1");
             List<Horizon> horizons = Horizons.readRange(
                     connection, 1, Horizons.appendHorizon(source).horizon());
-            JournalReader reader = new JournalReader(
-                    source,
-                    Installation.readDefinition(source).schema(),
-                    CatalogState.findLatestState(connection).orElseThrow(),
-                    directory);
+            JournalReader reader = TestFeed.createJournalReader(source, connection, horizons.getFirst(), directory);
             try (TestFeed live = new TestFeed(database, Duration.ofSeconds(1))) {
                 awaitEmptyJournal(live);
             }
             List<JournalBatch> batches = new ArrayList<>();
-            assertThatThrownBy(() -> reader.readBatches(connection, horizons, new BitSet(), batches::add))
+            assertThatThrownBy(() -> reader.readBatches(connection, horizons, batches::add))
                     .isInstanceOf(JournalGapException.class);
             assertThat(batches).isEmpty();
         }

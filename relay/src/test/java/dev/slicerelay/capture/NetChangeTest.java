@@ -13,7 +13,6 @@ import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,7 @@ class NetChangeTest {
                 }
                 byte[] image = CopyText.forRows(SCHEMA, 0).parseLine((key + "\t" + versions[index]).getBytes(UTF_8));
                 if (index == 0) {
-                    sink.upsertRow(0, image);
+                    sink.upsertRow(0, RowSink.UNPARTITIONED, image);
                 } else {
                     images.add(Map.entry(image, 1));
                 }
@@ -67,7 +66,7 @@ class NetChangeTest {
             }
         }
         Collections.shuffle(images, random);
-        try (NetChange change = new NetChange(SCHEMA, directory, memoryLimit)) {
+        try (NetChange change = new NetChange(SCHEMA.tables(), directory, memoryLimit)) {
             for (Map.Entry<byte[], Integer> image : images) {
                 if (change.isSpilled() && random.nextBoolean()) {
                     change.addPartitionedImages(change.partitionImages(List.of(
@@ -78,7 +77,7 @@ class NetChangeTest {
                     change.addImage(0, image.getKey(), image.getValue());
                 }
             }
-            change.emitChanges(sink, new BitSet());
+            change.emitChanges(sink, List.of(new LeafRelation(0, 1, 1)));
         }
         sink.commitBatch(Position.NONE);
         assertThat(sink.getCommits().getLast().getRows("item"))

@@ -38,31 +38,31 @@ class ObsoleteRecordTest {
     }
 
     @Test
-    void copiesTableAfterNewLabelIsWrittenAndRenamed() {
+    void rereadsKeysAfterNewLabelIsWrittenAndRenamed() {
         commitBetweenHorizons(
                 "ALTER TYPE grade ADD VALUE 'a'",
                 "UPDATE item SET grade = 'a'",
                 "ALTER TYPE grade RENAME VALUE 'a' TO 'b'");
-        feed.assertCopies("item");
+        feed.assertCopies();
         commitBetweenHorizons(
                 "ALTER TYPE grade ADD VALUE 'c'",
                 "UPDATE item SET grade = 'c'",
                 "ALTER TYPE grade RENAME VALUE 'c' TO 'd'; ALTER TYPE grade ADD VALUE 'c'");
-        feed.assertCopies("item");
+        feed.assertCopies();
         commitBetweenHorizons(
                 "ALTER TYPE grade ADD VALUE 'e'",
                 "UPDATE item SET grade = 'e'; TRUNCATE note",
                 "ALTER TYPE grade RENAME VALUE 'e' TO 'f'");
-        feed.assertCopies("item", "note");
+        feed.assertCopies("note");
         commitBetweenHorizons(
                 "ALTER TYPE grade ADD VALUE 'g'",
                 "UPDATE item SET grades = '{g}'",
                 "ALTER TYPE grade RENAME VALUE 'g' TO 'h'");
-        feed.assertCopies("item");
+        feed.assertCopies();
     }
 
     @Test
-    void copiesTableWhenWriterOfRenamedLabelCommitsLater() throws SQLException {
+    void rereadsKeysWhenWriterOfRenamedLabelCommitsLater() throws SQLException {
         try (Connection writer = database.connect()) {
             feed.stopFeed();
             database.execute("ALTER TYPE grade ADD VALUE 'a'");
@@ -74,7 +74,7 @@ class ObsoleteRecordTest {
             feed.assertCopies();
             Sql.executeScript(writer, "COMMIT");
         }
-        feed.assertCopies("item");
+        feed.assertCopies();
     }
 
     @Test
@@ -87,19 +87,19 @@ class ObsoleteRecordTest {
     }
 
     @Test
-    void copiesTableAfterWriteUnderRevertedType() {
+    void rereadsKeysAfterWriteUnderRevertedType() {
         database.execute(
                 "ALTER TABLE item ALTER number TYPE oid; UPDATE item SET number = 4294967295; ALTER TABLE item ALTER number TYPE integer");
-        feed.assertCopies("item");
+        feed.assertCopies();
         database.execute(
                 "ALTER TABLE item ALTER object_id TYPE integer; UPDATE item SET object_id = -1; ALTER TABLE item ALTER object_id TYPE oid");
-        feed.assertCopies("item");
+        feed.assertCopies();
         database.execute(
                 "ALTER TABLE item ALTER object_id TYPE regclass; UPDATE item SET object_id = 'note'; ALTER TABLE item ALTER object_id TYPE oid");
-        feed.assertCopies("item");
+        feed.assertCopies();
         database.execute(
                 "SET TimeZone = UTC; ALTER TABLE item ALTER due TYPE timestamptz; UPDATE item SET due = now(); ALTER TABLE item ALTER due TYPE timestamp");
-        feed.assertCopies("item");
+        feed.assertCopies();
         database.execute("UPDATE item SET number = CASE id WHEN 1 THEN 2147483647 ELSE -2147483648 END");
         feed.assertCopies();
     }

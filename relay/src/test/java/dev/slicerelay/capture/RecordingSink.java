@@ -19,14 +19,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that a feed delivers, and every committed state. Rows are COPY lines with | between the values. */
 final class RecordingSink implements ChangeSink {
-    private final List<Map<ByteBuffer, String>> tables = new ArrayList<>();
-    private final Map<Integer, List<byte[]>> pendingRows = new HashMap<>();
+    private final List<Map<ByteBuffer, StoredRow>> tables = new ArrayList<>();
+    private final Map<Integer, List<Runnable>> pendingRows = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
+    private final Map<List<Integer>, String> replacedPartitions = new HashMap<>();
     private final List<String> copies = new ArrayList<>();
     private @Nullable Definition definition;
     private @Nullable String blockedReason;
@@ -36,6 +39,9 @@ final class RecordingSink implements ChangeSink {
     private volatile double preparedFraction = 1;
     private volatile Runnable commitHook = () -> {};
     private volatile Runnable rowHook = () -> {};
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record StoredRow(int partition, byte[] image, String line) {}
 
     record Commit(Position position, Map<String, List<String>> tables) {
         List<String> getRows(String table) {
@@ -87,8 +93,8 @@ final class RecordingSink implements ChangeSink {
     }
 
     @Override
-    public synchronized void loadPendingRows(int table, List<byte[]> images) {
-        requireNonNull(pendingRows.get(table)).addAll(images);
+    public synchronized void loadPendingRows(int table, int partition, List<byte[]> images) {
+        requireNonNull(pendingRows.get(table)).add(() -> loadRows(table, partition, images));
     }
 
     @Override
@@ -103,16 +109,26 @@ final class RecordingSink implements ChangeSink {
 
     @Override
     public synchronized void changeDefinition(Definition next) {
-        SchemaDiff diff = SchemaDiff.between(getDefinition().schema(), next.schema());
-        List<Map<ByteBuffer, String>> oldTables = List.copyOf(tables);
+        Schema oldSchema = getDefinition().schema();
+        SchemaDiff diff = SchemaDiff.between(oldSchema, next.schema());
+        List<Map<ByteBuffer, StoredRow>> oldTables = List.copyOf(tables);
         tables.clear();
-        for (int table = 0; table < next.schema().tables().size(); table++) {
-            tables.add(pendingRows.containsKey(table) ? new HashMap<>() : oldTables.get(diff.getPreviousIndex(table)));
-        }
         definition = next;
-        pendingRows.forEach((table, images) -> {
+        for (int table = 0; table < next.schema().tables().size(); table++) {
+            tables.add(new HashMap<>());
+            if (!pendingRows.containsKey(table)) {
+                int previous = diff.getPreviousIndex(table);
+                UnaryOperator<byte[]> converter = TableDiff.between(
+                                oldSchema.getTable(previous), next.schema().getTable(table))
+                        .createConverter();
+                for (StoredRow row : oldTables.get(previous).values()) {
+                    storeRow(table, row.partition, converter.apply(row.image));
+                }
+            }
+        }
+        pendingRows.forEach((table, loads) -> {
             copies.add("prepared " + next.schema().getTable(table).name());
-            loadRows(table, images);
+            loads.forEach(Runnable::run);
         });
         pendingRows.clear();
     }
@@ -123,13 +139,20 @@ final class RecordingSink implements ChangeSink {
     }
 
     @Override
-    public void loadRows(int table, List<byte[]> images) {
-        images.forEach(image -> upsertRow(table, image));
+    public void loadRows(int table, int partition, List<byte[]> images) {
+        images.forEach(image -> upsertRow(table, partition, image));
     }
 
     @Override
-    public synchronized void upsertRow(int table, byte[] image) {
+    public void finishPartialLoad(Position position) {}
+
+    @Override
+    public synchronized void upsertRow(int table, int partition, byte[] image) {
         rowHook.run();
+        storeRow(table, partition, image);
+    }
+
+    private void storeRow(int table, int partition, byte[] image) {
         Schema schema = getDefinition().schema();
         Row row = new RowReader(schema.getTable(table).columns()).wrap(image);
         ByteWriter line = new ByteWriter();
@@ -137,29 +160,39 @@ final class RecordingSink implements ChangeSink {
         tables.get(table)
                 .put(
                         ByteBuffer.wrap(RowWriter.encodeKey(schema.getTable(table), row)),
-                        new String(line.getArray(), 0, line.size() - 1, UTF_8).replace('\t', '|'));
+                        new StoredRow(
+                                partition,
+                                image,
+                                new String(line.getArray(), 0, line.size() - 1, UTF_8).replace('\t', '|')));
     }
 
     @Override
-    public synchronized void deleteRow(int table, byte[] key) {
-        tables.get(table).remove(ByteBuffer.wrap(key));
+    public synchronized void deleteRow(int table, int partition, byte[] key) {
+        tables.get(table).computeIfPresent(ByteBuffer.wrap(key), (_, row) -> row.partition == partition ? null : row);
     }
 
     @Override
-    public synchronized void replaceTable(int table) {
-        copies.add(getDefinition().schema().getTable(table).name());
-        tables.get(table).clear();
+    public synchronized void replacePartitions(int table, Set<Integer> partitions) {
+        String name = getDefinition().schema().getTable(table).name();
+        partitions.forEach(partition -> replacedPartitions.put(
+                List.of(table, partition), partition == UNPARTITIONED ? name : "partition of " + name));
+        tables.get(table).values().removeIf(row -> partitions.contains(row.partition));
     }
 
     @Override
     public void commitBatch(Position position) {
         commitHook.run();
         synchronized (this) {
+            copies.addAll(replacedPartitions.values());
+            replacedPartitions.clear();
             Map<String, List<String>> rows = new TreeMap<>();
             for (int table = 0; table < tables.size(); table++) {
                 rows.put(
                         getDefinition().schema().getTable(table).name(),
-                        tables.get(table).values().stream().sorted().toList());
+                        tables.get(table).values().stream()
+                                .map(StoredRow::line)
+                                .sorted()
+                                .toList());
             }
             commits.add(new Commit(position, rows));
         }
@@ -221,7 +254,10 @@ final class RecordingSink implements ChangeSink {
         return commits.isEmpty() ? Position.NONE : commits.getLast().position();
     }
 
-    /** Returns the names of the tables replaced since the last call, "rebuild" for each rebuild, and "prepared T" for each new table. */
+    /**
+     * Returns the names of the tables replaced since the last call, "partition of T" for each replaced or discarded partition,
+     * "rebuild" for each rebuild, and "prepared T" for each new table.
+     */
     synchronized List<String> drainCopies() {
         List<String> result = List.copyOf(copies);
         copies.clear();

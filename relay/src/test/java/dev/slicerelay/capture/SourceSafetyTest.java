@@ -24,6 +24,8 @@ class SourceSafetyTest {
             INSERT INTO item VALUES (1, 'a');
             INSERT INTO price VALUES (1, 1);""";
 
+    private static final String REWRITE = "ALTER TABLE item ALTER name TYPE text USING name || '!'";
+
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), SCHEMA);
 
     @BeforeEach
@@ -61,9 +63,9 @@ class SourceSafetyTest {
     @Test
     void copyOfOneTableLocksNoOther() {
         try (TestFeed feed = TestFeed.start(database)) {
-            executeDuringCopy(feed, "VACUUM FULL item", "TRUNCATE price");
+            executeDuringCopy(feed, REWRITE, "TRUNCATE price");
             feed.assertCopies("item", "price");
-            executeDuringCopy(feed, "VACUUM FULL item", "TRUNCATE item; INSERT INTO item VALUES (2, 'b')");
+            executeDuringCopy(feed, REWRITE, "TRUNCATE item; INSERT INTO item VALUES (2, 'b')");
             feed.assertExact();
         }
     }

@@ -73,6 +73,16 @@ final class TestFeed implements AutoCloseable {
         return database;
     }
 
+    /** Returns a reader for the latest catalog state, which {@code start} has. */
+    static JournalReader createJournalReader(Source source, Connection connection, Horizon start, Path directory)
+            throws SQLException {
+        FeedPoint point = new FeedPoint(
+                start,
+                Installation.readDefinition(source),
+                CatalogState.findLatestState(connection).orElseThrow());
+        return new JournalReader(source, RecordDecoder.forState(point), directory);
+    }
+
     static String getName(Database database) {
         return database.queryRows("SELECT current_database()").getFirst();
     }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -184,7 +185,7 @@ final class SimulatedRelay {
         instance.replica().beginRebuild(head.definition);
         disk.markRebuilt();
         wasRebuilt = true;
-        head.rows.forEach((key, image) -> instance.replica().loadRows(key.table(), List.of(image)));
+        head.rows.forEach((key, image) -> instance.replica().loadRows(key.table(), 0, List.of(image)));
         commitState(head);
         openedHorizon = position.horizon();
         writeCheckpoint();
@@ -210,10 +211,10 @@ final class SimulatedRelay {
                 .flatMap(state -> state.writes.stream())
                 .filter(write -> !copiedTables.get(write.key().table()))
                 .toList());
-        copiedTables.stream().forEach(instance.replica()::replaceTable);
+        copiedTables.stream().forEach(table -> instance.replica().replacePartitions(table, Set.of(0)));
         last.rows.forEach((key, image) -> {
             if (copiedTables.get(key.table())) {
-                instance.replica().upsertRow(key.table(), image);
+                instance.replica().upsertRow(key.table(), 0, image);
             }
         });
         commitState(last);
@@ -224,9 +225,9 @@ final class SimulatedRelay {
         for (RandomDatabase.Write write : writes) {
             byte[] image = write.image();
             if (image == null) {
-                instance.replica().deleteRow(write.key().table(), write.key().getKey());
+                instance.replica().deleteRow(write.key().table(), 0, write.key().getKey());
             } else {
-                instance.replica().upsertRow(write.key().table(), image);
+                instance.replica().upsertRow(write.key().table(), 0, image);
             }
         }
     }

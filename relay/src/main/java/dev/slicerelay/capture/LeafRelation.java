@@ -1,0 +1,14 @@
+package dev.slicerelay.capture;
+
+/**
+ * A relation that stores rows of a captured table: a partition, or the table itself.
+ *
+ * @param table the table's index in its schema
+ * @param rootId the object id of the table
+ */
+record LeafRelation(int table, long rootId, long id) {
+    /** Returns the name of this relation in the calls of a {@link RowSink}. */
+    int getPartition() {
+        return id == rootId ? RowSink.UNPARTITIONED : (int) id;
+    }
+}

@@ -1,0 +1,12 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.Source;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+
+/**
+ * What one thread of a feed needs to read the source.
+ *
+ * @param cancellationCheck throws {@link CancellationException} once the feed is closed
+ */
+record ReadContext(Source source, Path spillDirectory, CopyPreemptions preemptions, Runnable cancellationCheck) {}

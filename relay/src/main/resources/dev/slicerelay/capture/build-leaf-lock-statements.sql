@@ -1,1 +1,0 @@
-SELECT format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', unnest(?::oid[])::regclass)

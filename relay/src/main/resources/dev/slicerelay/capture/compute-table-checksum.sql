@@ -1,1 +1,0 @@
-SELECT slicerelay.compute_checksum(?::oid[] || ?::oid[], '{}', '{}')

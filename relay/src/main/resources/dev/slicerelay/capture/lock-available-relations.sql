@@ -1,0 +1,1 @@
+SELECT id, statement FROM slicerelay.lock_available_relations(?::oid[])

@@ -1,0 +1,1 @@
+SELECT oid::regclass::text FROM pg_class WHERE oid = ?::oid
