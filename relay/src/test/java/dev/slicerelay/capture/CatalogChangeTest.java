@@ -84,7 +84,7 @@ class CatalogChangeTest {
                 "CREATE TABLE unrelated (id integer)",
                 "BEGIN; TRUNCATE price; ROLLBACK")) {
             database.execute(statement);
-            assertChange("UPDATE price SET amount = amount + 1");
+            assertChange("UPDATE price SET amount = amount + 1 WHERE id = 1");
         }
         List<Long> horizons = feed.sink.getCommits().stream()
                 .map(commit -> commit.position().horizon())
@@ -183,6 +183,25 @@ class CatalogChangeTest {
     }
 
     @Test
+    void replacesTriggerForNewColumnWithoutCopy() {
+        assertChange(
+                "SET bytea_output = escape; ALTER TABLE sale ADD scan bytea; UPDATE sale SET scan = 'abc' WHERE id > 1");
+        assertChange("SET bytea_output = escape; UPDATE sale SET scan = 'def' WHERE id = 1");
+        assertChange(
+                "ALTER TABLE price DISABLE TRIGGER USER; UPDATE price SET amount = 1; ALTER TABLE price ADD scan bytea",
+                "price");
+    }
+
+    @Test
+    void rereadsCandidateKeysOnlyInTheirOwnPartition() {
+        assertChange("""
+                CREATE TABLE sale_2 (note text, id integer NOT NULL);
+                ALTER TABLE sale ATTACH PARTITION sale_2 FOR VALUES FROM (20) TO (30)""", PARTITION);
+        assertChange("INSERT INTO sale VALUES (21, '11'); ALTER TABLE sale DROP note, ADD count integer");
+        assertThat(feed.getRows("sale")).hasSize(4);
+    }
+
+    @Test
     void followsSwappedTablesAndColumns() {
         assertChange("""
                 CREATE TABLE price_new (product_id integer REFERENCES product, amount integer, note text, id integer PRIMARY KEY);
@@ -197,7 +216,7 @@ class CatalogChangeTest {
                 "price");
         assertChange(
                 "CREATE SCHEMA next; CREATE TABLE next.sale (LIKE sale INCLUDING ALL); CREATE SCHEMA old; ALTER TABLE sale SET SCHEMA old");
-        assertChange("ALTER TABLE next.sale SET SCHEMA public", "sale");
+        assertChange("ALTER TABLE next.sale SET SCHEMA public", "sale", PARTITION, PARTITION);
         assertThat(feed.getRows("sale")).isEmpty();
     }
 
@@ -270,7 +289,7 @@ class CatalogChangeTest {
         feed.stopFeed();
         database.execute("ALTER TABLE sale ADD extra integer DEFAULT 1");
         feed.resumeFeed();
-        feed.assertCopies("sale");
+        feed.assertCopies();
     }
 
     @Test

@@ -38,6 +38,7 @@ final class RecordingSink implements ChangeSink {
     private volatile boolean acceptsPreparations = true;
     private volatile double preparedFraction = 1;
     private volatile Runnable commitHook = () -> {};
+    private volatile Runnable confirmationHook = () -> {};
     private volatile Runnable rowHook = () -> {};
 
     @SuppressWarnings("ArrayRecordComponent")
@@ -199,10 +200,13 @@ final class RecordingSink implements ChangeSink {
     }
 
     @Override
-    public synchronized void confirmCurrent(long asOfNanos, History newHistory) {
-        confirmedNanos = asOfNanos;
-        history = newHistory;
-        blockedReason = null;
+    public void confirmCurrent(long asOfNanos, History newHistory) {
+        confirmationHook.run();
+        synchronized (this) {
+            confirmedNanos = asOfNanos;
+            history = newHistory;
+            blockedReason = null;
+        }
     }
 
     @Override
@@ -223,6 +227,11 @@ final class RecordingSink implements ChangeSink {
     /** Sets code that runs on the capture thread before each commit. */
     void setCommitHook(Runnable hook) {
         commitHook = hook;
+    }
+
+    /** Sets code that runs on the capture thread before each confirmation. */
+    void setConfirmationHook(Runnable hook) {
+        confirmationHook = hook;
     }
 
     /** Sets code that runs before each row is stored, under this object's monitor. */

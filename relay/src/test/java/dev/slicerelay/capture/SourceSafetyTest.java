@@ -53,6 +53,7 @@ class SourceSafetyTest {
     @Test
     void suspendedRebuildReleasesItsLocksToNextMigrationStep() {
         try (TestFeed feed = TestFeed.start(database)) {
+            feed.sink.refusePreparations();
             executeDuringCopy(
                     feed, "ALTER TABLE item ALTER id TYPE bigint", "ALTER TABLE price ADD tax integer DEFAULT 7");
             feed.assertCopies("rebuild", "rebuild");
@@ -75,7 +76,8 @@ class SourceSafetyTest {
         try (TestFeed feed = TestFeed.start(database);
                 Connection blocker = database.connect()) {
             feed.stopFeed();
-            database.execute("TRUNCATE item; INSERT INTO item VALUES (2, 'b'); UPDATE price SET amount = 2");
+            database.execute(
+                    "ALTER TABLE item ADD weight integer DEFAULT random() * 9; INSERT INTO item VALUES (2, 'b'); UPDATE price SET amount = 2");
             // The planner of the copy's query waits for the lock on the index.
             Sql.executeScript(blocker, "BEGIN; REINDEX INDEX item_pkey");
             feed.resumeFeed();

@@ -1,0 +1,96 @@
+package dev.slicerelay.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.testkit.Database;
+import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A feed needs the lock of no table but one that it must read, and never two at once. */
+class CopyLockTest {
+    private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
+            CREATE TABLE first (id integer PRIMARY KEY, name text);
+            CREATE TABLE second (id integer PRIMARY KEY);
+            INSERT INTO first VALUES (0, 'a'), (1, 'b');
+            INSERT INTO second VALUES (0);""");
+
+    @BeforeEach
+    void installRules() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("first", "second"));
+    }
+
+    @Test
+    void lockedTableDelaysNeitherItsColumnChangesNorAnotherCopy() throws SQLException {
+        try (TestFeed feed = TestFeed.start(database);
+                Connection job = database.connect()) {
+            feed.stopFeed();
+            database.execute("""
+                    ALTER TABLE first ADD amount integer DEFAULT 5; ALTER TABLE first RENAME name TO label;
+                    UPDATE first SET amount = 6 WHERE id = 1; TRUNCATE second; INSERT INTO second VALUES (2)""");
+            Sql.executeScript(job, "BEGIN; CLUSTER first USING first_pkey");
+            feed.resumeFeed();
+            feed.awaitConfirmation();
+            assertThat(feed.getRows("first")).containsExactly("0|a|5", "1|b|6");
+            assertThat(feed.getRows("second")).containsExactly("2");
+            Sql.executeScript(job, "COMMIT");
+            feed.assertCopies("second");
+        }
+    }
+
+    @Test
+    void loadsAndAdvancesWhileTwoJobsKeepTheirTablesLocked() throws SQLException {
+        try (Connection firstJob = database.connect();
+                Connection secondJob = database.connect()) {
+            List<ReloadJob> jobs = List.of(new ReloadJob(firstJob, "first"), new ReloadJob(secondJob, "second"));
+            try (TestFeed feed = new TestFeed(database, Duration.ofHours(1))) {
+                awaitReloads(feed, jobs);
+                for (ReloadJob job : jobs) {
+                    job.commitAndRestart();
+                }
+                awaitReloads(feed, jobs);
+                assertThat(feed.sink.drainCopies()).containsOnlyOnce("rebuild");
+            }
+        }
+    }
+
+    /** Ends a job's transaction only when the feed waits for it, until the feed has the committed rows of all jobs. */
+    private void awaitReloads(TestFeed feed, List<ReloadJob> jobs) {
+        TestFeed.waitUntil(() -> {
+            for (ReloadJob job : jobs) {
+                if (database.queryLong("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = '" + job.table
+                                + "'::regclass")
+                        > 0) {
+                    job.commitAndRestart();
+                }
+            }
+            return !feed.sink.getCommits().isEmpty()
+                    && jobs.stream().allMatch(job -> feed.getRows(job.table).size() == job.rowCount - 1);
+        });
+    }
+
+    /** Truncates and reloads a table with one row more each time, and begins the next transaction at once. */
+    private static final class ReloadJob {
+        private final Connection connection;
+        private final String table;
+        private int rowCount = 10;
+
+        ReloadJob(Connection connection, String table) throws SQLException {
+            this.connection = connection;
+            this.table = table;
+            commitAndRestart();
+        }
+
+        void commitAndRestart() throws SQLException {
+            Sql.executeScript(
+                    connection,
+                    "COMMIT; BEGIN; TRUNCATE " + table + "; INSERT INTO " + table + " SELECT generate_series(1, "
+                            + ++rowCount + ")");
+        }
+    }
+}
