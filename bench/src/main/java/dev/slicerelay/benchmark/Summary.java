@@ -32,6 +32,17 @@ final class Summary {
     private void addScenario(String name, JsonNode figures) {
         if (figures.has("moves")) {
             figures.get("moves").forEach(move -> addMove(name, move));
+        } else if (figures.has("changes")) {
+            figures.get("changes").forEachEntry((change, effects) -> {
+                addLine(
+                        change + ": relay delay %s s, exact after %s s, %s reconnects; statement %s s",
+                        effects,
+                        "relayDelaySeconds",
+                        "exactSeconds",
+                        "reconnectCount",
+                        "statementSeconds");
+                addLocalWrites("  local writes", effects);
+            });
         } else if (figures.has("lag")) {
             addLag(name + " lag", figures.get("lag"));
             addLoad(figures);

@@ -201,7 +201,13 @@ public final class OfficeHost implements AutoCloseable {
                 .map(write -> write.addClockOffset(offset.estimateMicros()))
                 .toList();
         return MachineReport.createReport(monitor, offset, product.readWarnings())
-                .withOffices(readDeliveryLogs(offset), rowCounts, writes);
+                .withOffices(
+                        readDeliveryLogs(offset),
+                        rowCounts,
+                        writes,
+                        product.readConnectionMicros()
+                                .mapToObj(micros -> micros + offset.estimateMicros())
+                                .toList());
     }
 
     /** Returns the office's row count. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -107,6 +108,13 @@ public final class Options {
             names = "--local-writers",
             description = "Commits to a local table at each office every 2 s, with a busy timeout of 5 s.")
     private boolean hasLocalWriters;
+
+    @Option(
+            names = "--schema-changes",
+            paramLabel = "REGEX",
+            defaultValue = ".",
+            description = "The groups that schema-changes runs, such as 'price column|partition'. Default: all.")
+    private Pattern schemaChanges;
 
     @Option(
             names = "--offline-offices",
@@ -210,6 +218,10 @@ public final class Options {
 
     public int getVerifiedOfficeCount() {
         return verifiedOfficeCount;
+    }
+
+    public Pattern getSchemaChanges() {
+        return schemaChanges;
     }
 
     public boolean hasLocalWriters() {

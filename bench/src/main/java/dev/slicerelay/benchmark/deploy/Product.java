@@ -12,6 +12,7 @@ import dev.slicerelay.testkit.TemporaryDirectory;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,11 +52,21 @@ public final class Product implements AutoCloseable {
 
     /** Runs {@code init} with Finvale's rules, and returns its duration in seconds. */
     public double installCapture() throws Exception {
-        Path rulesFile = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), Dataset.readRules());
+
         // The launcher builds its checkout on first use.
         getLauncher().runCommand(List.of("--help")).requireSuccess();
-        return Figures.measureSeconds(
-                () -> runCommand("init", "--rules", rulesFile.toString()).requireSuccess());
+        return Figures.measureSeconds(() -> installRules(Dataset.readRules()));
+    }
+
+    /** Passes {@code --allow-removal} only if the build asks for it, because older builds reject that option. */
+    public void installRules(String rules) {
+        String file = FileTrees.writeText(options.getOutputDirectory().resolve("rules.yaml"), rules)
+                .toString();
+        CommandResult result = runCommand("init", "--rules", file);
+        if (result.exitStatus() == 2 && result.stderr().contains("--allow-removal")) {
+            result = runCommand("init", "--rules", file, "--allow-removal");
+        }
+        result.requireSuccess();
     }
 
     /** Returns the token of each office, in office order. */
@@ -93,6 +104,19 @@ public final class Product implements AutoCloseable {
                 .flatMap(node -> node.readWarnings().stream().map(line -> node.getName() + ": " + line))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns when the offices of this machine were welcomed by a relay, in microseconds since 1970. */
+    LongStream readConnectionMicros() {
+        return nodes.stream()
+                .map(NodeProcess::getLogFile)
+                .distinct()
+                .flatMap(file -> FileTrees.readText(file).lines())
+                .filter(line -> line.contains(" connected to relay "))
+                .mapToLong(line -> 1000
+                        * OffsetDateTime.parse(line.substring(0, line.indexOf(' ')))
+                                .toInstant()
+                                .toEpochMilli());
     }
 
     Launcher getLauncher() {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,27 @@ public record DeliveryLog(List<Entry> entries) {
                         fields[4] + clockOffsetMicros,
                         fields.length > 5 ? fields[5] + clockOffsetMicros : null))
                 .toList());
+    }
+
+    /**
+     * Returns how long, after {@code commitMicros}, the office waited for its relay until it had applied {@code horizon}. That is
+     * the lag without the time that the office spent applying complete deliveries.
+     */
+    long computeRelayDelayMicros(long horizon, long commitMicros) {
+        long delayMicros = 0;
+        long idleSinceMicros = commitMicros;
+        for (Entry entry : entries.subList(
+                SortedLists.findFirstIndex(
+                        entries, other -> other.commitMicros() > commitMicros || other.horizon() >= horizon),
+                entries.size())) {
+            delayMicros += Math.max(
+                    0, Objects.requireNonNullElse(entry.receivedMicros(), entry.beginMicros()) - idleSinceMicros);
+            idleSinceMicros = entry.commitMicros();
+            if (entry.horizon() >= horizon) {
+                return delayMicros;
+            }
+        }
+        throw new IllegalStateException("an office never applied horizon " + horizon);
     }
 
     /** Returns the delivery that contains the changes of {@code horizon}. */

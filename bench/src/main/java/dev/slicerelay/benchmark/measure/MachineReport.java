@@ -11,6 +11,7 @@ import java.util.Map;
  *
  * @param warnings the warnings and errors in the nodes' logs
  * @param verifiedRowCounts the row count of each office that was found equal to its slice
+ * @param connectionMicros each time at which a relay welcomed an office
  */
 public record MachineReport(
         String hardware,
@@ -19,7 +20,8 @@ public record MachineReport(
         List<String> warnings,
         Map<Integer, DeliveryLog> deliveries,
         List<Long> verifiedRowCounts,
-        List<LocalWrite> localWrites) {
+        List<LocalWrite> localWrites,
+        List<Long> connectionMicros) {
     public static MachineReport createReport(UsageMonitor monitor, ClockOffset offset, List<String> warnings) {
         String hardware = Parallel.CORE_COUNT + " cores, " + Math.round(getMemoryBytes() / 0x1p30) + " GiB";
         return new MachineReport(
@@ -29,6 +31,7 @@ public record MachineReport(
                 warnings,
                 Map.of(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -37,7 +40,11 @@ public record MachineReport(
     }
 
     public MachineReport withOffices(
-            Map<Integer, DeliveryLog> deliveryLogs, List<Long> rowCounts, List<LocalWrite> writes) {
-        return new MachineReport(hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, writes);
+            Map<Integer, DeliveryLog> deliveryLogs,
+            List<Long> rowCounts,
+            List<LocalWrite> writes,
+            List<Long> connections) {
+        return new MachineReport(
+                hardware, clockErrorMicros, usage, warnings, deliveryLogs, rowCounts, writes, connections);
     }
 }

@@ -113,6 +113,29 @@ public final class Observations {
         return statistics;
     }
 
+    /** Returns the longest {@link DeliveryLog#computeRelayDelayMicros} of the transactions that committed in {@code interval}. */
+    public long measureRelayDelayMicros(Interval interval) {
+        long maxMicros = 0;
+        for (Commit commit : recording.findCommits(interval)) {
+            long horizon = recording.findHorizon(commit).number();
+            long commitMicros = recording.findCommitMicros(commit);
+            for (int office : recording.findAffectedOffices(commit, horizon)) {
+                if (runningOffices.contains(office)) {
+                    maxMicros =
+                            Math.max(maxMicros, getDeliveryLog(office).computeRelayDelayMicros(horizon, commitMicros));
+                }
+            }
+        }
+        return maxMicros;
+    }
+
+    public long countConnections(Interval interval) {
+        return machines.stream()
+                .flatMap(machine -> machine.connectionMicros().stream())
+                .filter(interval::contains)
+                .count();
+    }
+
     /** Returns the achieved write rate and the delivery traffic in {@code interval}. */
     public ObjectNode describeTraffic(Interval interval) {
         List<Commit> commits = recording.findCommits(interval);

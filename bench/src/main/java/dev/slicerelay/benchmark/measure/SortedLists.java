@@ -10,6 +10,12 @@ final class SortedLists {
 
     /** Returns the first match of {@code predicate}, which must also hold for every later element. */
     static <T> Optional<T> findFirst(List<T> elements, Predicate<T> predicate) {
+        int index = findFirstIndex(elements, predicate);
+        return index < elements.size() ? Optional.of(elements.get(index)) : Optional.empty();
+    }
+
+    /** As {@link #findFirst}, but returns the index, which is the size of {@code elements} if none matches. */
+    static <T> int findFirstIndex(List<T> elements, Predicate<T> predicate) {
         int low = 0;
         int high = elements.size();
         while (low < high) {
@@ -20,6 +26,6 @@ final class SortedLists {
                 low = middle + 1;
             }
         }
-        return low < elements.size() ? Optional.of(elements.get(low)) : Optional.empty();
+        return low;
     }
 }
