@@ -22,6 +22,9 @@ public interface ChangeSink extends RowSink {
     /** Ends a load that lacks some relations at {@code position}, in place of its commit. One batch then completes the rebuild. */
     void finishPartialLoad(Position position);
 
+    /** Returns the definition of the last commit. It lacks its rules if it is that of an outdated checkpoint. */
+    Definition getDefinition();
+
     /** Returns false if only a rebuild can lead to {@code next}. */
     boolean canPrepare(Definition next);
 

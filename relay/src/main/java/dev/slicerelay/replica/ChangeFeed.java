@@ -46,7 +46,7 @@ public final class ChangeFeed implements AutoCloseable {
     private long verifiedEpoch;
     private boolean isBusy;
 
-    private record Checkpoint(Position position, Definition definition) {}
+    private record Checkpoint(Position position, boolean isOutdated) {}
 
     /** {@code background} runs one task at a time, and never on the calling thread. */
     public ChangeFeed(FeedSource source, ChangeSink sink, LongSupplier nanoClock, Executor background) {
@@ -58,11 +58,13 @@ public final class ChangeFeed implements AutoCloseable {
     }
 
     /**
-     * States, before the first step, that the sink holds {@code position} under {@code definition}. The sink is rebuilt without
+     * States, before the first step, that the sink holds {@code position}, under {@code active} or an earlier definition. The sink is rebuilt without
      * this call, for {@link Position#NONE}, or if the journal does not continue from there.
      */
-    public void resumeFrom(Position position, Definition definition) {
-        checkpoint = position.equals(Position.NONE) ? null : new Checkpoint(position, definition);
+    public void resumeFrom(Position position, Definition active) {
+        checkpoint = position.equals(Position.NONE)
+                ? null
+                : new Checkpoint(position, sink.getDefinition().id() != active.id());
         durableHorizon = position.horizon();
         source.leaseJournal(position.horizon(), position.horizon());
     }
@@ -113,8 +115,10 @@ public final class ChangeFeed implements AutoCloseable {
         // No relay is delivering the active definition, so nothing is gained by starting with it.
         source.activateUnattendedDefinition();
         Optional<SourceReader> resumed = Optional.empty();
+        boolean isOutdated = false;
         if (checkpoint != null) {
-            resumed = source.resumeReader(checkpoint.position(), checkpoint.definition());
+            resumed = source.resumeReader(checkpoint.position(), sink.getDefinition());
+            isOutdated = checkpoint.isOutdated();
             if (resumed.isEmpty()) {
                 LOG.info(
                         "Rebuilding, because the source does not continue from the checkpoint at horizon {}",
@@ -122,9 +126,14 @@ public final class ChangeFeed implements AutoCloseable {
             }
             checkpoint = null;
         }
-        SourceReader reader = rebuildRequested.getAndSet(false) || resumed.isEmpty() ? rebuildSink() : resumed.get();
+        boolean rebuilds = rebuildRequested.getAndSet(false) || resumed.isEmpty();
+        SourceReader reader = rebuilds ? rebuildSink() : resumed.orElseThrow();
         cursor = new FeedCursor(
-                source, sink, reader, definition -> new Preparation(source, sink, nanoClock, background, definition));
+                source,
+                sink,
+                reader,
+                isOutdated && !rebuilds,
+                definition -> new Preparation(source, sink, nanoClock, background, definition));
         recordHorizon(cursor);
         return cursor;
     }

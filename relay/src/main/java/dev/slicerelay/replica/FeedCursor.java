@@ -43,6 +43,9 @@ final class FeedCursor implements AutoCloseable {
     private final SourceReader reader;
     private final Function<Definition, Preparation> preparationFactory;
     private State state = State.FOLLOWING;
+    /** The sink holds a checkpoint whose definition can no longer be compiled, so its first batch must change that. */
+    private boolean lacksRules;
+
     private boolean hasAnnouncedPolicy;
     private @Nullable Preparation preparation;
 
@@ -50,10 +53,12 @@ final class FeedCursor implements AutoCloseable {
             FeedSource source,
             ChangeSink sink,
             SourceReader reader,
+            boolean lacksRules,
             Function<Definition, Preparation> preparationFactory) {
         this.source = source;
         this.sink = sink;
         this.reader = reader;
+        this.lacksRules = lacksRules;
         this.preparationFactory = preparationFactory;
     }
 
@@ -81,6 +86,11 @@ final class FeedCursor implements AutoCloseable {
             announcePolicy();
         }
         try {
+            if (lacksRules) {
+                source.recordCatalog();
+                var _ = switchDefinition(source.readDefinitions().active());
+                return;
+            }
             OptionalLong nextDefinitionId = reader.readBatches(this::applyBatch);
             if (nextDefinitionId.isPresent()) {
                 crossCatalogChange(nextDefinitionId.getAsLong());
@@ -129,7 +139,7 @@ final class FeedCursor implements AutoCloseable {
     /** Returns false if the source gave no batch under {@code next}. */
     private boolean switchDefinition(Definition next) throws SQLException, IOException {
         Definition current = reader.getDefinition();
-        if (next.id() == current.id()) {
+        if (next.id() == current.id() && !lacksRules) {
             return reader.readTransition(next, 0, new BitSet(), (position, changes) -> {
                 announcePolicy();
                 if (!next.schema().equals(current.schema())) {
@@ -159,6 +169,7 @@ final class FeedCursor implements AutoCloseable {
             }
             LOG.info("Switching to the changed rules or schema at horizon {}", position.horizon());
             preparation = null;
+            lacksRules = false;
             try (prepared) {
                 applyBatch(position, _ -> {
                     sink.changeDefinition(next);

@@ -77,13 +77,10 @@ public final class Replica implements ChangeSink, AutoCloseable {
         checkpointListener = listener;
     }
 
-    /** Restores the last checkpoint of {@code definition} and returns its position, or {@link Position#NONE} without one. */
+    /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
     public Position openCheckpoint(Definition definition) {
         close();
-        mirror = Mirror.readCheckpointDefinitionId(storeDirectory)
-                .filter(id -> id == definition.id())
-                .flatMap(_ -> Mirror.open(storeDirectory, definition))
-                .orElse(null);
+        mirror = Mirror.open(storeDirectory, definition).orElse(null);
         return mirror == null ? Position.NONE : publishContents().ledger().getHead();
     }
 
@@ -126,6 +123,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     @Override
+    public Definition getDefinition() {
+        return requireNonNull(mirror).getDefinition();
+    }
+
+    @Override
     public boolean canPrepare(Definition next) {
         return requireNonNull(mirror).canPrepare(next);
     }
@@ -161,7 +163,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         requireNonNull(contents).ledger().awaitLog();
         lockMirror().changeDefinition(definition);
         switchSchema(definition.getOfficeSchema());
-        // A restart cannot use a checkpoint of the previous definition.
+        // A restart from a checkpoint of the previous definition would repeat the preparation.
         nextCheckpointNanos = options.nanoClock().getAsLong();
     }
 

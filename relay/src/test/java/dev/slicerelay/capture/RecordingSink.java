@@ -243,7 +243,8 @@ final class RecordingSink implements ChangeSink {
         return confirmedNanos - nanos > 0;
     }
 
-    synchronized Definition getDefinition() {
+    @Override
+    public synchronized Definition getDefinition() {
         return requireNonNull(definition);
     }
 
