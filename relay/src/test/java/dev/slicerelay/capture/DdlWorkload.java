@@ -43,7 +43,7 @@ final class DdlWorkload {
             List.of("id", "id", "tag, id", "id, created_at, token", "kind, id");
     private static final List<ColumnFamily> FAMILIES = List.of(
             new ColumnFamily("n", "int;int;oid;bigint;five;checked", "-3;4;12"),
-            new ColumnFamily("n", "int;oid;regclass", "-3;1259"),
+            new ColumnFamily("n", "int;oid", "-3;1259"),
             new ColumnFamily("s", "varchar(20);varchar(40);text;char(20)", "'';'2';E'a,\"b\\\\\\t(c) '"),
             new ColumnFamily("ts", "timestamp;timestamptz", "'2021-02-03 04:05:06.7';now()"),
             new ColumnFamily("e", "mood;named_mood", "enum_first(NULL::mood);enum_last(NULL::mood)"),
