@@ -66,6 +66,7 @@ final class BatchWriter {
                         edge -> edge.updateParents(workers.getWriter().prefetcher()));
             }
         }
+        tables.forEach(table -> table.rows.clearValueUpdates());
     }
 
     private void countWrite(int byteCount) {
@@ -76,9 +77,7 @@ final class BatchWriter {
     }
 
     private void applyQueuedWrites() {
-        processTables(
-                table -> table.rows.getQueuedWriteCount(),
-                (table, prefetcher) -> table.rows.applyQueuedWrites(prefetcher));
+        processTables(table -> table.rows.getQueuedWriteCount(), TableGraph::applyQueuedWrites);
         queuedWriteCount = 0;
         queuedBytes = 0;
     }

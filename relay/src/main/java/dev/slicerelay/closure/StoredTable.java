@@ -8,19 +8,16 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.PagedMemory;
 import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredTable {
     private static final int BLOCK_SHIFT = 4;
     private static final int SCANNED_BLOCK_COUNT = 32;
+    private static final int GROUPS_PER_TASK = 4;
 
     final KeyIndex index;
     final TableChanges changes;
@@ -50,15 +48,13 @@ final class StoredTable {
 
     private final RowSet deletedRows = new RowSet();
 
-    /** The writes that are not applied yet, in order. The key of an upsert and the image of a delete are null. */
-    private final List<byte @Nullable []> queuedKeys = new ArrayList<>();
+    /** The rows whose only write in the batch has changed no column that the key graph reads. */
+    private final RowSet valueUpdates = new RowSet();
 
-    private final List<byte @Nullable []> queuedImages = new ArrayList<>();
-    private final IntArrayList queuedPartitions = new IntArrayList();
-    private RowReader reader;
+    /** The writes that are not applied yet, in order. */
+    private final List<WriteGroup> queuedGroups = new ArrayList<>();
 
-    /** Whether the batch replaces the table with a copy, most of whose rows are usually unchanged. */
-    private boolean isReplaced;
+    private int queuedWriteCount;
 
     StoredTable(Region region, Table table, Storage storage) {
         this.table = table;
@@ -70,7 +66,7 @@ final class StoredTable {
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
         partitions = memory.createArray();
-        reader = new RowReader(table.columns());
+
         changes = new TableChanges(storage);
     }
 
@@ -92,7 +88,7 @@ final class StoredTable {
         if (!TableDiff.between(table, next).keepsImages()) {
             index.changeLayout(table, next);
         }
-        reader = new RowReader(next.columns());
+
         table = next;
     }
 
@@ -117,101 +113,85 @@ final class StoredTable {
     }
 
     void queueWrite(int partition, byte @Nullable [] deletedKey, byte @Nullable [] image) {
-        queuedPartitions.add(partition);
-        queuedKeys.add(deletedKey);
-        queuedImages.add(image);
+        if (queuedWriteCount++ % Prefetcher.GROUP_SIZE == 0) {
+            queuedGroups.add(new WriteGroup());
+        }
+        queuedGroups.getLast().writes.add(new WriteGroup.Write(partition, deletedKey, image));
     }
 
     int getQueuedWriteCount() {
-        return queuedKeys.size();
+        return queuedWriteCount;
     }
 
-    void applyQueuedWrites(Prefetcher prefetcher) {
-        int[][] unchangedRows = new int[isReplaced ? Math.ceilDiv(queuedKeys.size(), Prefetcher.GROUP_SIZE) : 0][];
-        if (isReplaced) {
-            ParallelTasks.runTasks(
-                    unchangedRows.length,
-                    group -> unchangedRows[group] = findUnchangedRows(group * Prefetcher.GROUP_SIZE));
-        }
-        for (int start = 0; start < queuedKeys.size(); start += Prefetcher.GROUP_SIZE) {
-            int end = Math.min(queuedKeys.size(), start + Prefetcher.GROUP_SIZE);
-            if (!isReplaced || !keepRows(unchangedRows[start / Prefetcher.GROUP_SIZE], end - start)) {
-                applyWrites(start, end, prefetcher);
+    /** {@code linkedColumns} are those that the key graph reads. */
+    void applyQueuedWrites(int[] linkedColumns, Prefetcher prefetcher) {
+        ParallelTasks.runTasks(Math.ceilDiv(queuedGroups.size(), GROUPS_PER_TASK), task -> {
+            WriteGroup.Comparer comparer = new WriteGroup.Comparer(table, index, linkedColumns);
+            queuedGroups
+                    .subList(task * GROUPS_PER_TASK, Math.min(queuedGroups.size(), (task + 1) * GROUPS_PER_TASK))
+                    .forEach(group -> comparer.compareWrites(group.writes));
+        });
+        for (WriteGroup group : queuedGroups) {
+            int[] rows = new int[group.writes.size()];
+            Arrays.setAll(rows, offset -> group.writes.get(offset).row);
+            prefetcher.startAt(rows, 0, rows.length).followValues(sliceSets);
+            for (WriteGroup.Write write : group.writes) {
+                if (isComparisonObsolete(write)) {
+                    new WriteGroup.Comparer(table, index, linkedColumns).compareWrites(List.of(write));
+                }
+                applyWrite(write);
             }
         }
-        queuedPartitions.clear();
-        queuedKeys.clear();
-        queuedImages.clear();
+        queuedGroups.clear();
+        queuedWriteCount = 0;
     }
 
-    /** Returns the rows that already have the images of the group of writes from {@code start}. It changes no state. */
-    private int[] findUnchangedRows(int start) {
-        RowReader keyReader = new RowReader(table.columns());
-        List<byte[]> images =
-                queuedImages.subList(start, Math.min(queuedImages.size(), start + Prefetcher.GROUP_SIZE)).stream()
-                        .filter(Objects::nonNull)
-                        .map(Objects::<byte[]>requireNonNull)
-                        .toList();
-        List<byte @Nullable []> keys = new ArrayList<>();
-        images.forEach(image -> keys.add(RowWriter.encodeKey(table, keyReader.wrap(image))));
-        int[] rows = index.findIds(keys);
-        return IntStream.range(0, rows.length)
-                .filter(write -> rows[write] != KeyIndex.NOT_FOUND
-                        && index.getAddress(rows[write]) != ABSENT
-                        && partitions.getInt(rows[write]) == queuedPartitions.getInt(start + write)
-                        && Arrays.equals(readImage(rows[write]), images.get(write)))
-                .map(write -> rows[write])
-                .toArray();
+    /** Returns whether an earlier write of the queue has changed the row of {@code write}. */
+    private boolean isComparisonObsolete(WriteGroup.Write write) {
+        return write.row == KeyIndex.NOT_FOUND
+                ? index.findId(requireNonNull(write.key)) != KeyIndex.NOT_FOUND
+                : index.getAddress(write.row) != write.comparedAddress;
     }
 
-    /** Applies a group of {@code writeCount} writes, if all of them name {@code unchangedRows} that the batch has not written. */
-    private boolean keepRows(int[] unchangedRows, int writeCount) {
-        if (unchangedRows.length < writeCount || Arrays.stream(unchangedRows).anyMatch(changes.rows::contains)) {
-            return false;
-        }
-        Arrays.stream(unchangedRows).forEach(deletedRows::remove);
-        return true;
-    }
-
-    private void applyWrites(int start, int end, Prefetcher prefetcher) {
-        List<byte @Nullable []> keys = queuedKeys.subList(start, end);
-        List<byte @Nullable []> images = queuedImages.subList(start, end);
-        for (int write = 0; write < keys.size(); write++) {
-            byte[] image = images.get(write);
-            if (image != null) {
-                keys.set(write, RowWriter.encodeKey(table, reader.wrap(image)));
-            }
-        }
-        int[] rows = index.findIds(keys);
-        index.prefetchImages(rows);
-        prefetcher.startAt(rows, 0, rows.length).followValues(sliceSets);
-        for (int write = 0; write < rows.length; write++) {
-            byte[] key = requireNonNull(keys.get(write));
-            byte[] image = images.get(write);
-            // An earlier write of the group may have added the key.
-            int row = rows[write] == KeyIndex.NOT_FOUND ? index.findId(key) : rows[write];
-            int partition = queuedPartitions.getInt(start + write);
-            if (image != null) {
-                writeImage(row == KeyIndex.NOT_FOUND ? index.addId(key) : row, partition, image);
-            } else if (row != KeyIndex.NOT_FOUND && partitions.getInt(row) == partition) {
-                deletedRows.add(row);
-            }
+    private void applyWrite(WriteGroup.Write write) {
+        if (write.image != null) {
+            writeImage(
+                    write.row == KeyIndex.NOT_FOUND ? index.addId(requireNonNull(write.key)) : write.row,
+                    write,
+                    write.image);
+        } else if (write.row != KeyIndex.NOT_FOUND && partitions.getInt(write.row) == write.partition) {
+            deletedRows.add(write.row);
         }
     }
 
-    private void writeImage(int row, int partition, byte[] image) {
-        setPartition(row, partition);
+    private void writeImage(int row, WriteGroup.Write write, byte[] image) {
+        setPartition(row, write.partition);
         deletedRows.remove(row);
-        long oldAddress = index.getAddress(row);
-        long horizon = storage.getPosition().horizon() + 1;
-        if (index.writeImage(row, image, horizon)) {
-            changes.recordRow(row, oldAddress, getSet(row));
-            blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
+        if (write.difference == WriteGroup.Difference.NONE) {
+            return;
         }
+        if (write.difference == WriteGroup.Difference.VALUES && !changes.rows.contains(row)) {
+            valueUpdates.add(row);
+        } else {
+            valueUpdates.remove(row);
+        }
+        long horizon = storage.getPosition().horizon() + 1;
+        index.writeImage(row, image, horizon, write.comparedAddress == ABSENT ? horizon : write.createdHorizon);
+        changes.recordRow(row, write.comparedAddress, getSet(row));
+        blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
+    }
+
+    /** Returns whether the batch's change of {@code row} is known to leave the key graph as it is. */
+    boolean isValueUpdate(int row) {
+        return valueUpdates.contains(row);
+    }
+
+    /** Ends the validity of {@link #isValueUpdate}, once the written rows are linked. */
+    void clearValueUpdates() {
+        valueUpdates.clear();
     }
 
     void deletePartitions(IntSet deletedPartitions) {
-        isReplaced = true;
         int[] block = new int[SCANNED_BLOCK_COUNT << BLOCK_SHIFT];
         int lastPartition = 0;
         boolean isDeleted = deletedPartitions.contains(0);
@@ -232,11 +212,11 @@ final class StoredTable {
 
     /** Deletes the rows for which a delete was the batch's last write. */
     void applyDeletes() {
-        isReplaced = false;
         deletedRows.drain(row -> {
             if (index.getAddress(row) != ABSENT) {
                 changes.recordRow(row, index.getAddress(row), getSet(row));
                 index.deleteRow(row);
+                valueUpdates.remove(row);
             }
         });
     }
@@ -267,23 +247,9 @@ final class StoredTable {
     /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
     private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
         sliceSets.copyInts(firstRow, rowCount, sets);
-        OfficeSets officeSets = storage.getSets();
-        int lastSet = OfficeSets.EMPTY;
-        int containsSlot = 0;
-        int memberCount = 0;
-        for (int offset = 0; offset < rowCount; offset++) {
-            if (sets[offset] != lastSet) {
-                lastSet = sets[offset];
-                containsSlot = officeSets.containsOffice(lastSet, slot) ? 1 : 0;
-            }
-            sets[offset] = containsSlot;
-            memberCount += containsSlot;
-        }
-        for (int offset = 0; memberCount > 0; offset++) {
-            if (sets[offset] != 0) {
-                memberCount--;
-                consumer.accept(firstRow + offset, index.getAddress(firstRow + offset));
-            }
+        int memberCount = storage.getSets().selectIndexes(sets, rowCount, slot);
+        for (int member = 0; member < memberCount; member++) {
+            consumer.accept(firstRow + sets[member], index.getAddress(firstRow + sets[member]));
         }
     }
 }

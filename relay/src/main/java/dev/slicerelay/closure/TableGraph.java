@@ -8,12 +8,14 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.KeyIndex;
 import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +112,31 @@ final class TableGraph {
     /** Adds rows while no node covers any row of the table. */
     void loadPendingRows(int partition, List<byte[]> images) {
         images.forEach(image -> rows.queueWrite(partition, null, image));
-        rows.applyQueuedWrites(storage.getWorkers().getWriter().prefetcher());
+        applyQueuedWrites(storage.getWorkers().getWriter().prefetcher());
         changes.clear();
+        rows.clearValueUpdates();
+    }
+
+    void applyQueuedWrites(Prefetcher prefetcher) {
+        rows.applyQueuedWrites(listLinkedColumns(), prefetcher);
+    }
+
+    /** Returns the columns that {@link #linkRow} depends on. A predicate counts as reading all of them. */
+    private int[] listLinkedColumns() {
+        BitSet columns = new BitSet();
+        int columnCount = rows.table.columns().size();
+        for (Edge edge : edges) {
+            edge.foreignKey.childColumns().forEach(columns::set);
+            columns.set(0, edge.foreignKey.where() == null ? 0 : columnCount);
+        }
+        for (RuleMask mask : masks) {
+            if (mask.rule.filter() == null && mask.rule.selector() instanceof Rule.OfficeColumn(int column)) {
+                columns.set(column);
+            } else {
+                columns.set(0, columnCount);
+            }
+        }
+        return columns.stream().toArray();
     }
 
     int getRowLimit() {
@@ -155,22 +180,27 @@ final class TableGraph {
     void linkRows(int firstEntry, int entryCount, Prefetcher prefetcher) {
         for (int entry = firstEntry; entry < firstEntry + entryCount; entry++) {
             int row = changes.getRow(entry);
-            long oldAddress = changes.getOldAddress(entry);
-            Row columns = readColumns(row, reader);
-            boolean isUpdate = columns != null && oldAddress != ABSENT;
-            if (isUpdate) {
-                oldReader.wrap(storage.getImages().readImage(oldAddress));
-            } else {
-                invalidateRow(row);
-            }
-            if (isUpdate && Arrays.equals(reader.getArray(), oldReader.getArray())) {
-                index.restoreAddress(row, oldAddress);
-            } else {
-                linkRow(row, columns, isUpdate);
+            if (!rows.isValueUpdate(row)) {
+                linkWrittenRow(row, changes.getOldAddress(entry));
             }
             if ((entry + 1) % Prefetcher.GROUP_SIZE == 0 || entry + 1 == firstEntry + entryCount) {
                 edges.forEach(edge -> edge.applyUpdates(prefetcher));
             }
+        }
+    }
+
+    private void linkWrittenRow(int row, long oldAddress) {
+        Row columns = readColumns(row, reader);
+        boolean isUpdate = columns != null && oldAddress != ABSENT;
+        if (isUpdate) {
+            oldReader.wrap(storage.getImages().readImage(oldAddress));
+        } else {
+            invalidateRow(row);
+        }
+        if (isUpdate && Arrays.equals(reader.getArray(), oldReader.getArray())) {
+            index.restoreAddress(row, oldAddress);
+        } else {
+            linkRow(row, columns, isUpdate);
         }
     }
 

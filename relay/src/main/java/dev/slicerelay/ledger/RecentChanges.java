@@ -65,7 +65,8 @@ public final class RecentChanges implements AutoCloseable {
 
     /** Returns false if the office needs a catch-up or a reconciliation instead. */
     public boolean isMergeable() {
-        return !officeToggled;
+        return !officeToggled
+                && (entryCount < 2 * BatchOverlap.LARGE_ENTRY_COUNT || !BatchOverlap.hasLargeOverlap(batches, slot));
     }
 
     BatchWindow.Pin getPin() {

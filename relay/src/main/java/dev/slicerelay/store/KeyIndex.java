@@ -205,25 +205,27 @@ public final class KeyIndex {
         return (entry & HAS_ROW) != 0 ? entry & ADDRESS_MASK : RowImages.ABSENT;
     }
 
-    /** Stores a version of the row from {@code horizon}, or returns false if the row already has this image. */
-    public boolean writeImage(int id, byte[] image, long horizon) {
+    /** A row's image in the current layout, and the horizon at which the row was created. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record RowVersion(byte[] image, long createdHorizon) {}
+
+    /** Reads an existing row. Several threads may call it while none writes. */
+    public RowVersion readVersion(int id) {
+        LogRecord current = log.readRecord(getAddress(id));
+        return new RowVersion(log.getView().getImage(current), current.createdHorizon());
+    }
+
+    /** Stores a version from {@code horizon} of a row that exists since {@code createdHorizon}. */
+    public void writeImage(int id, byte[] image, long horizon, long createdHorizon) {
         ImageView view = log.getView();
-        long createdHorizon = horizon;
         if (getAddress(id) == RowImages.ABSENT) {
             rowCount.getAndAdd(1);
-        } else {
-            LogRecord current = log.readRecord(getAddress(id));
-            if (Arrays.equals(view.getImage(current), image)) {
-                return false;
-            }
-            createdHorizon = current.createdHorizon();
         }
         replaceAddress(
                 id,
                 log.appendRecord(
                         new LogRecord(owner, view.getLayoutVersion(owner), id, horizon, createdHorizon, image)));
         entries.setLong(id, (entries.getLong(id) & ~KEY_ONLY) | HAS_ROW);
-        return true;
     }
 
     /** Makes later reads and writes use the layout of {@code next}, which has the key of {@code previous}. No image is rewritten. */

@@ -43,6 +43,14 @@ class UndoneMovesTest {
                 ChangeSet changes = mirror.commitBatch(position);
                 assertThat((long) changes.size()).isGreaterThan(LIST_ROW_COUNT);
                 ledger.appendBatch(position, changes, () -> {});
+                try (RecentChanges recent = requireNonNull(ledger.findRecentChanges(
+                        OFFICE_POSITION.horizon(), mirror.findOfficeSlot("0"), 0, Integer.MAX_VALUE))) {
+                    if (move < LIST_COUNT || move == 2 * LIST_COUNT - 1) {
+                        assertThat(recent.isMergeable())
+                                .as("only moves that do not cancel are merged by row")
+                                .isEqualTo(move < LIST_COUNT);
+                    }
+                }
             }
             assertThat(ledger.isSmallCatchUp("0", OFFICE_POSITION)).isFalse();
             assertThat(ledger.isSmallCatchUp(Integer.toString(OFFICE_COUNT), OFFICE_POSITION))

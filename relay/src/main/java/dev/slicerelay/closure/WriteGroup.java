@@ -1,0 +1,104 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.store.RowImages.ABSENT;
+
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.store.KeyIndex;
+import dev.slicerelay.store.Prefetcher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Up to {@link Prefetcher#GROUP_SIZE} queued writes of one table. Comparing them with the stored rows is most of their cost and
+ * changes no other state, so several groups can be compared at once.
+ */
+final class WriteGroup {
+    final List<Write> writes = new ArrayList<>();
+
+    /** How an upsert differs from the stored row. */
+    enum Difference {
+        NONE,
+        /** Only columns that the key graph does not read. */
+        VALUES,
+        LINKS
+    }
+
+    /** An upsert, or a delete if {@link #image} is null. The comparison is valid while the row has {@link #comparedAddress}. */
+    static final class Write {
+        final int partition;
+        final byte @Nullable [] image;
+        byte @Nullable [] key;
+        int row;
+        long comparedAddress;
+        long createdHorizon;
+        Difference difference = Difference.LINKS;
+
+        Write(int partition, byte @Nullable [] key, byte @Nullable [] image) {
+            this.partition = partition;
+            this.key = key;
+            this.image = image;
+        }
+    }
+
+    /** Compares writes with the rows of one table. One thread uses it. */
+    static final class Comparer {
+        private final Table table;
+        private final KeyIndex index;
+        private final int[] linkedColumns;
+        private final RowReader reader;
+        private final RowReader storedReader;
+
+        Comparer(Table table, KeyIndex index, int[] linkedColumns) {
+            this.table = table;
+            this.index = index;
+            this.linkedColumns = linkedColumns;
+            reader = new RowReader(table.columns());
+            storedReader = new RowReader(table.columns());
+        }
+
+        /** Finds the row of each of {@code writes}, and the difference of each upsert. */
+        void compareWrites(List<Write> writes) {
+            List<byte @Nullable []> keys = new ArrayList<>(writes.size());
+            for (Write write : writes) {
+                if (write.image != null) {
+                    write.key = RowWriter.encodeKey(table, reader.wrap(write.image));
+                }
+                keys.add(write.key);
+            }
+            int[] rows = index.findIds(keys);
+            index.prefetchImages(rows);
+            for (int offset = 0; offset < rows.length; offset++) {
+                compareWrite(writes.get(offset), rows[offset]);
+            }
+        }
+
+        private void compareWrite(Write write, int row) {
+            write.row = row;
+            write.comparedAddress = row == KeyIndex.NOT_FOUND ? ABSENT : index.getAddress(row);
+            write.difference = Difference.LINKS;
+            if (write.image != null && write.comparedAddress != ABSENT) {
+                KeyIndex.RowVersion stored = index.readVersion(row);
+                write.createdHorizon = stored.createdHorizon();
+                write.difference = compareImages(write.image, stored.image());
+            }
+        }
+
+        private Difference compareImages(byte[] image, byte[] storedImage) {
+            if (Arrays.equals(image, storedImage)) {
+                return Difference.NONE;
+            }
+            reader.wrap(image);
+            storedReader.wrap(storedImage);
+            for (int column : linkedColumns) {
+                if (!reader.hasEqualValue(storedReader, column)) {
+                    return Difference.LINKS;
+                }
+            }
+            return Difference.VALUES;
+        }
+    }
+}
