@@ -25,12 +25,6 @@ final class Formats {
         return formatNumber(count) + " " + noun + (count == 1 ? "" : "s");
     }
 
-    static String formatBytes(long byteCount) {
-        int exponent = Math.clamp((63 - Long.numberOfLeadingZeros(byteCount)) / 10, 1, 4);
-        return String.format(
-                Locale.ROOT, "%.1f %ciB", byteCount / Math.pow(1024, exponent), "KMGT".charAt(exponent - 1));
-    }
-
     static String formatMillis(long millis) {
         Duration duration = Duration.ofMillis(millis);
         if (duration.toDays() > 0) {

@@ -1,13 +1,16 @@
 package dev.slicerelay.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.closure.RelaySize;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Planner;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.rules.RulesPlan;
+import dev.slicerelay.rules.TableSize;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -41,19 +44,19 @@ final class PlanCommand extends SourceCommand {
             description = "An office whose rows are counted. Repeatable. Default: a sample of offices.")
     private List<String> officeIds = new ArrayList<>();
 
+    record Result(@JsonUnwrapped RulesPlan plan, RelaySize relaySize) {}
+
     @Override
     int runCommand(Source source) throws SQLException {
         RulesFile rules = RulesFile.read(rulesFile);
-        RulesPlan plan;
+        Result result;
         try (Progress _ = startProgress("Evaluating the rules at the source")) {
-            plan = Planner.createPlan(
-                    source,
-                    rules,
-                    new Installer(source).compileRules(rules).definition(),
-                    findInstalledDefinition(source),
-                    officeIds);
+            Definition proposed = new Installer(source).compileRules(rules).definition();
+            result = new Result(
+                    Planner.createPlan(source, rules, proposed, findInstalledDefinition(source), officeIds),
+                    RelaySize.estimateSize(proposed, TableSize.estimateSizes(source, proposed.schema())));
         }
-        printResult(plan, formatPlan(plan));
+        printResult(result, formatPlan(result.plan(), result.relaySize()));
         return ExitCode.OK;
     }
 
@@ -69,14 +72,15 @@ final class PlanCommand extends SourceCommand {
         }
     }
 
-    private static String formatPlan(RulesPlan plan) {
+    private static String formatPlan(RulesPlan plan, RelaySize relaySize) {
         TextTable tables = new TextTable("TABLE", "REACHED BY", "EXCLUDED COLUMNS");
         for (RulesPlan.TablePlan table : plan.tables()) {
             tables.addRow(table.table(), table.reasons().getFirst(), String.join(", ", table.excludedColumns()));
             table.reasons().stream().skip(1).forEach(reason -> tables.addRow("", reason));
         }
         StringBuilder text = new StringBuilder("Table " + Formats.escapeControls(plan.officesTable()) + " defines "
-                + Formats.formatCount(plan.officeCount(), "office") + ".\n\n" + tables);
+                + Formats.formatCount(plan.officeCount(), "office") + ".\nEach relay needs " + relaySize.formatNeeds()
+                + ".\n\n" + tables);
         if (!plan.removedTables().isEmpty()) {
             text.append("\nNo longer replicated: ")
                     .append(Formats.formatList(plan.removedTables()))

@@ -5,6 +5,7 @@ import dev.slicerelay.admin.FleetSummary;
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.admin.OfficeStatus;
 import dev.slicerelay.admin.RelayStatus;
+import dev.slicerelay.io.ByteCounts;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
@@ -97,7 +98,7 @@ final class StatusCommand extends SourceCommand {
     private static String formatCapture(FleetStatus.Capture capture) {
         FleetStatus.OldestTransaction oldest = capture.oldestTransaction();
         return "Horizon: " + capture.horizon()
-                + "\nJournal: " + Formats.formatBytes(capture.journalBytes()) + ", age "
+                + "\nJournal: " + ByteCounts.formatBytes(capture.journalBytes()) + ", age "
                 + Formats.formatMillis(capture.journalAgeMillis())
                 + "\nOldest open transaction: "
                 + (oldest == null

@@ -24,7 +24,10 @@ public record Warning(Kind kind, String text) {
         OFFICE_NEEDS_UPGRADE,
         CHECKPOINT_FAILED,
         PAGE_MERGE_DECLINED,
-        VALUE_NOT_CONVERTED
+        VALUE_NOT_CONVERTED,
+
+        /** It stays listed while its relay is down, because it is the likely cause. */
+        STORE_TOO_LARGE
     }
 
     /** {@code columns} have the form {@code table.column}. */

@@ -25,8 +25,9 @@ final class NodeWarnings {
         }
         return Stream.concat(
                         relays.stream()
-                                .filter(PublishedState.RelayRow::up)
-                                .flatMap(relay -> relay.report().warnings().stream())
+                                .flatMap(relay -> relay.report().warnings().stream()
+                                        .filter(warning ->
+                                                relay.up() || warning.kind() == Warning.Kind.STORE_TOO_LARGE))
                                 .distinct(),
                         officeIds.entrySet().stream().map(entry -> prependOffices(entry.getKey(), entry.getValue())))
                 .toList();

@@ -18,7 +18,11 @@ public interface RelayOperations {
      * @param changeCount the number of row changes received since the process started
      */
     record RelayState(
-            boolean ready, String detail, Position position, long rowCount, long changeCount, long memoryBytes) {}
+            boolean ready, String detail, Position position, long rowCount, long changeCount, long memoryBytes) {
+        public RelayState withDetail(String newDetail) {
+            return new RelayState(ready, newDetail, position, rowCount, changeCount, memoryBytes);
+        }
+    }
 
     /** How a row differs from the slice. */
     enum DifferenceKind {

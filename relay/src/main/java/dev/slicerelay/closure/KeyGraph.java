@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The stored tables and the nodes of the active definition and of a pending one. The two share the nodes that they have in
  * common, and each batch updates all nodes. Only the active definition's layers determine the slices.
  *
- * <p>The writer thread owns it. Any thread may call {@link #getActive}.
+ * <p>The writer thread owns it. Any thread may call {@link #getActive} and {@link #getLatestDefinition}.
  */
 final class KeyGraph implements AutoCloseable {
     private final Storage storage;
@@ -36,7 +36,7 @@ final class KeyGraph implements AutoCloseable {
 
     private final Set<TableGraph> tables = new LinkedHashSet<>();
     private volatile DefinitionGraph active;
-    private @Nullable DefinitionGraph pending;
+    private volatile @Nullable DefinitionGraph pending;
     private List<Stage> stages = List.of();
     private BuildQueue buildQueue;
 
@@ -54,6 +54,10 @@ final class KeyGraph implements AutoCloseable {
 
     DefinitionGraph getActive() {
         return active;
+    }
+
+    Definition getLatestDefinition() {
+        return Objects.requireNonNullElse(pending, active).definition();
     }
 
     List<Stage> getStages() {

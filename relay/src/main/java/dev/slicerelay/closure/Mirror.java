@@ -372,6 +372,11 @@ public final class Mirror implements Slices, AutoCloseable {
         return storage.getPosition();
     }
 
+    /** Returns the pending definition, or else the active one. Thread-safe. */
+    public Definition getLatestDefinition() {
+        return graph.getLatestDefinition();
+    }
+
     /** Returns a random number that {@link #create} chose and that checkpoints preserve. */
     public long getStoreId() {
         return storage.getStoreId();

@@ -22,18 +22,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Answers operators from this process's replica and sessions. */
 final class LocalOperations implements RelayOperations {
     private final Source source;
     private final Replica replica;
+    private final CapacityMonitor capacity;
     private final DeliveryHub hub;
     private final OfficeVerifier verifier;
     private final LostRowFinder lostRows;
 
-    LocalOperations(Source source, Replica replica, DeliveryHub hub, Runnable requestRebuild, Path spillDirectory) {
+    LocalOperations(
+            Source source,
+            Replica replica,
+            CapacityMonitor capacity,
+            DeliveryHub hub,
+            Runnable requestRebuild,
+            Path spillDirectory) {
         this.source = source;
         this.replica = replica;
+        this.capacity = capacity;
         this.hub = hub;
         verifier = new OfficeVerifier(source, hub, requestRebuild);
         lostRows = new LostRowFinder(source, hub, spillDirectory);
@@ -41,12 +50,18 @@ final class LocalOperations implements RelayOperations {
 
     @Override
     public RelayState getState() {
-        return replica.getState();
+        RelayState state = replica.getState();
+        // A copy may fail at a limit that the monitor cannot see, such as a quota.
+        return capacity.findNeededSize()
+                .filter(_ -> state.position().equals(Position.NONE))
+                .map(size -> state.withDetail(state.detail() + "; the relay needs " + size.formatNeeds()))
+                .orElse(state);
     }
 
     @Override
     public List<Warning> listWarnings() {
-        return replica.listWarnings();
+        return Stream.concat(replica.listWarnings().stream(), capacity.listWarnings().stream())
+                .toList();
     }
 
     @Override

@@ -107,9 +107,12 @@ public final class RelayNode implements AutoCloseable {
                         options.dataDirectory().resolve(SPILL_DIRECTORY))));
         ChangeFeed feed = feedThread.getFeed();
         replica.setCheckpointListener(feed::setDurablePosition);
+        CapacityMonitor capacity = addResource(new CapacityMonitor(
+                source, replica, options.dataDirectory().resolve(Replica.STORE_DIRECTORY), advertised));
         RelayOperations operations = new LocalOperations(
                 source,
                 replica,
+                capacity,
                 hub,
                 feed::requestRebuild,
                 options.dataDirectory().resolve(SPILL_DIRECTORY));

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -213,6 +214,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void reportBlocked(String reason) {
         blockedReason = reason;
+    }
+
+    /** Returns the definition that the store is loading or preparing, or else the active one. */
+    public Optional<Definition> findLatestDefinition() {
+        return Optional.ofNullable(mirror).map(Mirror::getLatestDefinition);
     }
 
     /** Returns null until a store is loaded. */

@@ -88,8 +88,15 @@ public final class PagedMemory implements AutoCloseable {
     }
 
     private MemorySegment allocateSlab(long byteCount) {
-        allocatedBytes.addAndGet(byteCount);
-        return arena.allocate(byteCount, 64);
+        try {
+            MemorySegment segment = arena.allocate(byteCount, 64);
+            allocatedBytes.addAndGet(byteCount);
+            return segment;
+        } catch (OutOfMemoryError e) {
+            // The Java heap is intact, so the relay can report this as it does a full disk.
+            throw new IllegalStateException(
+                    "the system refuses " + byteCount + " more bytes of memory for the store", e);
+        }
     }
 
     /** Frees the memory. Any later access to it fails with {@link IllegalStateException}. */

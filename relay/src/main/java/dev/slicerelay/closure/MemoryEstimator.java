@@ -1,0 +1,118 @@
+package dev.slicerelay.closure;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.closure.GraphPlan.LayerKey;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.ReferenceKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.Rule;
+import dev.slicerelay.rules.TableSize;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Estimates the memory of a store from its {@link GraphPlan} and its row counts. The arrays are counted exactly. For office
+ * sets, it assumes that references are spread evenly and that the children of a row belong to different offices.
+ */
+final class MemoryEstimator {
+    private static final double INDEX_BYTES_PER_ROW = 18.5;
+    private static final double LIST_BYTES_PER_CHILD = 4.5;
+    private static final double SET_HEADER_BYTES = 8;
+
+    /** A large multiset has a counter of about one byte for each office. */
+    private static final double MULTISET_HEADER_BYTES = 16;
+
+    private final Schema schema;
+    private final GraphPlan plan;
+    private final List<TableSize> sizes;
+    private final double officeCount;
+    private final Map<LayerKey, Double> meanOfficeCounts = new HashMap<>();
+    private final Set<Integer> edges = new HashSet<>();
+    private double byteCount;
+
+    MemoryEstimator(Definition definition, List<TableSize> sizes) {
+        this.sizes = sizes;
+        schema = definition.schema();
+        plan = new GraphPlan(definition);
+        officeCount = getRowCount(definition.officesTable());
+    }
+
+    long estimateBytes() {
+        byteCount = INDEX_BYTES_PER_ROW
+                * sizes.stream().mapToLong(TableSize::rowCount).sum();
+        plan.listStages().forEach(stage -> stage.forEach(this::addLayer));
+        Set<List<Object>> domains = new HashSet<>();
+        for (int edge : edges) {
+            ForeignKey key = schema.foreignKeys().get(edge);
+            byteCount += Integer.BYTES * getRowCount(key.childTable());
+            if (plan.needsChildLists(edge)) {
+                byteCount += LIST_BYTES_PER_CHILD * getRowCount(key.childTable())
+                        + Integer.BYTES * getRowCount(key.parentTable());
+            }
+            if (!ReferenceKey.forForeignKey(schema, key).isParentKey()
+                    && domains.add(List.of(key.parentTable(), Set.copyOf(key.parentColumns())))) {
+                byteCount += (INDEX_BYTES_PER_ROW + LIST_BYTES_PER_CHILD + 2 * Integer.BYTES)
+                        * getRowCount(key.parentTable());
+            }
+        }
+        return (long) byteCount;
+    }
+
+    private void addLayer(LayerKey layer) {
+        double inheritedCount = layer.isSlice() ? getMeanOfficeCount(new LayerKey(layer.table(), false)) : 0;
+        Map<Integer, LayerKey> childrenByKey = new HashMap<>();
+        if (layer.isSlice()) {
+            plan.listReferences(layer.table()).forEach(key -> childrenByKey.put(key, plan.getReferencingLayer(key)));
+        } else if (plan.listRules(layer.table()).isEmpty()) {
+            return;
+        }
+        for (Rule rule : layer.isSlice() ? List.<Rule>of() : plan.listRules(layer.table())) {
+            byteCount += RuleMask.isConstant(rule) ? 0 : Integer.BYTES * getRowCount(layer.table());
+            switch (rule.selector()) {
+                case Rule.AllOffices _, Rule.OfficeColumn _ -> inheritedCount = Math.max(inheritedCount, 1);
+                case Rule.ParentOf(int key) -> childrenByKey.put(key, requireNonNull(plan.findSource(rule)));
+                case Rule.ChildOf(int key) -> {
+                    edges.add(key);
+                    inheritedCount =
+                            Math.max(inheritedCount, getMeanOfficeCount(requireNonNull(plan.findSource(rule))));
+                }
+            }
+        }
+        byteCount += (childrenByKey.isEmpty() ? 1 : 2) * Integer.BYTES * getRowCount(layer.table());
+        meanOfficeCounts.put(layer, Math.max(inheritedCount, addUnions(layer.table(), childrenByKey)));
+    }
+
+    /** Adds the multisets of the rows of {@code table} and their unions, and returns the mean number of offices in a union. */
+    private double addUnions(int table, Map<Integer, LayerKey> childrenByKey) {
+        edges.addAll(childrenByKey.keySet());
+        double childCount = 0;
+        double memberCount = 0;
+        for (Map.Entry<Integer, LayerKey> children : childrenByKey.entrySet()) {
+            // The children that a rule selects through this key mostly have their parent's own set.
+            if (!plan.needsChildLists(children.getKey())) {
+                double count = getRowCount(children.getValue().table()) / Math.max(1, getRowCount(table));
+                childCount += count;
+                memberCount = Math.min(officeCount, memberCount + count * getMeanOfficeCount(children.getValue()));
+            }
+        }
+        if (childCount > 1) {
+            double multisetBytes = Math.min(Integer.BYTES * (1 + childCount), MULTISET_HEADER_BYTES + officeCount);
+            double setBytes = SET_HEADER_BYTES + Math.min(Character.BYTES * memberCount, officeCount / Byte.SIZE);
+            byteCount += (multisetBytes + setBytes) * getRowCount(table);
+        }
+        return memberCount;
+    }
+
+    private double getMeanOfficeCount(LayerKey layer) {
+        return meanOfficeCounts.getOrDefault(layer, 0.0);
+    }
+
+    private double getRowCount(int table) {
+        return (double) sizes.get(table).rowCount();
+    }
+}

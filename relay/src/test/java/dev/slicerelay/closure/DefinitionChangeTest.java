@@ -1,0 +1,193 @@
+package dev.slicerelay.closure;
+
+import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SyntheticFinvale.encodeKey;
+import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.Rule;
+import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.store.SetStore;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The costs of a change of the definition, and the cases that {@code DefinitionChangePropertyTest} does not generate. */
+class DefinitionChangeTest {
+    private static final Definition FINVALE = SyntheticFinvale.createDefinition();
+    private static final int OFFICE = 0;
+    private static final int PARENT = 1;
+    private static final int CHILD = 2;
+    private static final int KEY_COLUMN = 0;
+    private static final int VERSION_COLUMN = 1;
+    private static final int REFERENCE_COLUMN = 3;
+
+    private final Lock lock = new ReentrantLock();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void preparationTakesBoundedStepsAndFreesWhatItReplaces() {
+        SyntheticFinvale data = new SyntheticFinvale(600_000, 300);
+        LongAdder customerTests = new LongAdder();
+        LongAdder priceTests = new LongAdder();
+        Definition base = addFilter(FINVALE, Entity.CUSTOMER, -1, customerTests);
+        try (Mirror mirror = Mirror.create(directory, base)) {
+            data.loadInto(mirror);
+            commitNext(mirror);
+            List<TableSize> sizes = Stream.of(Entity.values())
+                    .map(entity -> new TableSize(data.getRowCount(entity), 0))
+                    .toList();
+            assertThat((double) new MemoryEstimator(base, sizes).estimateBytes() / mirror.getMemoryBytes())
+                    .isBetween(0.6, 1.1);
+            customerTests.reset();
+
+            List<Long> memoryBytes = new ArrayList<>();
+            for (int excludedId = 1; excludedId <= 8; excludedId++) {
+                Definition next = addFilter(base, Entity.PRICE, excludedId, priceTests);
+                assertThat(mirror.prepareDefinition(next).isEmpty()).isTrue();
+                while (mirror.advancePreparation(lock, 100_000) < 1) {
+                    assertThat(priceTests.sumThenReset()).isLessThan(data.getRowCount(Entity.PRICE) / 4);
+                    assertThat(commitNext(mirror).size()).isZero();
+                }
+                mirror.changeDefinition(next);
+                assertThat(commitNext(mirror).size())
+                        .as("two prices, and at most their parents")
+                        .isBetween(1, 20);
+                assertThat(priceTests.sum() + customerTests.sum()).isZero();
+                runIdleBatches(mirror);
+                memoryBytes.add(mirror.getMemoryBytes());
+            }
+            assertThat(memoryBytes.getLast() - memoryBytes.get(2))
+                    .isLessThan(Integer.BYTES * data.getRowCount(Entity.PRICE));
+        }
+    }
+
+    private static Definition addFilter(Definition definition, Entity entity, int excludedId, LongAdder testCount) {
+        Rule.Filter filter = new Rule.Filter("id <> " + excludedId, "id <> " + excludedId, row -> {
+            testCount.increment();
+            return row.getLong(KEY_COLUMN) != excludedId;
+        });
+        List<Rule> rules = definition.rules().stream()
+                .map(rule -> rule.table() == entity.ordinal()
+                        ? new Rule(rule.table(), rule.selector(), filter, rule.line())
+                        : rule)
+                .toList();
+        return new Definition(100L + excludedId, definition.schema(), 0, true, rules);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void keyThatBecomesUniqueInActivatingBatchFindsSurvivingRow(int survivingId) {
+        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
+            IntStream.rangeClosed(1, 3).forEach(id -> mirror.upsertRow(PARENT, encodeRow(id, 7, id)));
+            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
+            commitNext(mirror);
+            Definition next = createDefinition(2, 3, List.of(createForeignKey(VERSION_COLUMN)));
+            mirror.prepareDefinition(next);
+            assertThat(mirror.advancePreparation(lock)).isEqualTo(1.0);
+
+            mirror.changeDefinition(next);
+            IntStream.rangeClosed(1, 3)
+                    .filter(id -> id != survivingId)
+                    .forEach(id -> mirror.deleteRow(PARENT, encodeKey(id)));
+            commitNext(mirror);
+
+            assertThat(mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1))))
+                    .isEqualTo(SetStore.getSingleton(mirror.findOfficeSlot(Integer.toString(survivingId))));
+        }
+    }
+
+    @Test
+    void droppedForeignKeyFreesKeysOfMissingParents() {
+        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of(createForeignKey(KEY_COLUMN))))) {
+            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
+            commitNext(mirror);
+            runIdleBatches(mirror);
+            assertThat(mirror.findRow(PARENT, encodeKey(7))).isNotNegative();
+
+            mirror.changeDefinition(createDefinition(2, 3, List.of()));
+            commitNext(mirror);
+            runIdleBatches(mirror);
+
+            assertThat(mirror.findRow(PARENT, encodeKey(7))).isEqualTo(Slices.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void droppedTableFreesItsImagesAndMemoryAfterRestart() {
+        Definition next = createDefinition(2, 2, List.of());
+        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
+            IntStream.range(0, 50_000).forEach(id -> mirror.upsertRow(CHILD, encodeRow(id, 0, 0)));
+            commitNext(mirror);
+            mirror.changeDefinition(next);
+            commitNext(mirror);
+            mirror.releaseHorizons(0, 0);
+            mirror.startCheckpoint().join();
+        }
+        long imageBytes = computeImageBytes();
+        try (Mirror mirror = Mirror.open(directory, next).orElseThrow()) {
+            long memoryBytes = mirror.getMemoryBytes();
+            runIdleBatches(mirror);
+            mirror.startCheckpoint().join();
+            runIdleBatches(mirror);
+
+            assertThat(computeImageBytes()).isLessThan(imageBytes / 10);
+            assertThat(mirror.getMemoryBytes()).isLessThan(memoryBytes / 2);
+        }
+    }
+
+    private long computeImageBytes() {
+        return Stream.of(requireNonNull(directory.toFile().listFiles((_, name) -> name.startsWith("images"))))
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    private Mirror createMirror(Definition definition) {
+        Mirror mirror = Mirror.create(directory, definition);
+        IntStream.rangeClosed(1, 3).forEach(id -> mirror.loadRows(OFFICE, List.of(encodeRow(id, 0))));
+        commitNext(mirror);
+        return mirror;
+    }
+
+    private static ForeignKey createForeignKey(int parentColumn) {
+        return new ForeignKey("child_parent", CHILD, List.of(REFERENCE_COLUMN), PARENT, List.of(parentColumn));
+    }
+
+    /** Parents name their office, and children follow their parent through the only element of {@code keys}, if any. */
+    private static Definition createDefinition(long id, int tableCount, List<ForeignKey> keys) {
+        List<Table> tables = Stream.of(Entity.BRANCH, Entity.CUSTOMER, Entity.ADDRESS)
+                .limit(tableCount)
+                .map(entity -> FINVALE.schema().getTable(entity.ordinal()))
+                .toList();
+        List<Rule> rules = List.of(
+                new Rule(PARENT, new Rule.OfficeColumn(REFERENCE_COLUMN), null, 1),
+                new Rule(CHILD, new Rule.ChildOf(0), null, 2));
+        return new Definition(id, new Schema(1, tables, keys), OFFICE, true, rules.subList(0, 1 + keys.size()));
+    }
+
+    private static void runIdleBatches(Mirror mirror) {
+        for (int batch = 0; batch < 100; batch++) {
+            mirror.releaseHorizons(
+                    mirror.getPosition().horizon(), mirror.getPosition().horizon());
+            commitNext(mirror);
+        }
+    }
+}
