@@ -33,12 +33,18 @@ record Attribute(
         /** The text of a new column may be obsolete. That of an existing one is not, because no cast leads back to its type. */
         UNVERIFIABLE,
         /** A user-defined binary cast leads to the type, so any change of the column may hide obsolete text. */
-        CUSTOM_CAST
+        CUSTOM_CAST,
+        /** The text depends on settings that the relation's trigger does not fix. See {@link TriggerUpgrader}. */
+        WRITER_DEPENDENT
     }
 
     /** Returns whether records since a state with {@code previous}, or without the column, may have undetectably obsolete text. */
     boolean mayHideObsoleteText(@Nullable Attribute previous) {
+        if (previous != null && previous.textForm == TextForm.WRITER_DEPENDENT) {
+            return true;
+        }
         return switch (textForm) {
+            case WRITER_DEPENDENT -> true;
             case VERIFIABLE -> false;
             case UNVERIFIABLE -> previous == null;
             case CUSTOM_CAST -> previous == null || previous.version != version;

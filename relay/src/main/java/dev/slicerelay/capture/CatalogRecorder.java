@@ -65,7 +65,7 @@ final class CatalogRecorder {
         }
         Compilations compilations = Compilations.compileRules(snapshot);
         long[] tableIds = compilations.listRelationIds();
-        List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds);
+        List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {
             snapshot.rollback();
             triggers.createTriggers(uncapturedTables);

@@ -35,6 +35,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     private final Options options;
     private final JournalLease lease;
     private final JournalMaintainer maintainer;
+    private final TriggerUpgrader triggerUpgrader;
     private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
     private volatile boolean isClosed;
     private volatile @Nullable Connection connection;
@@ -62,6 +63,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         this.options = options;
         lease = new JournalLease(options.readerName(), options.journalRetention());
         maintainer = new JournalMaintainer(source, lease, options.journalRetention());
+        triggerUpgrader = new TriggerUpgrader(source);
         context = new ReadContext(
                 source,
                 options.spillDirectory(),
@@ -76,6 +78,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     public void startMaintenance() {
         maintainer.start();
+        triggerUpgrader.start();
     }
 
     @Override
@@ -221,6 +224,12 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         maintainer.setBlocked(isBlocked);
     }
 
+    /** Returns the reader of the batches after {@code point}, whose catalog state the feed has reached. */
+    JournalReader enterState(FeedPoint point) {
+        triggerUpgrader.setState(point.state());
+        return new JournalReader(source, RecordDecoder.forState(point), options.spillDirectory());
+    }
+
     Connection getConnection() {
         return requireNonNull(connection);
     }
@@ -260,6 +269,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        triggerUpgrader.close();
         maintainer.close();
         try {
             abortConnection();

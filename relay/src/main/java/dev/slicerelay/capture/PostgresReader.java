@@ -19,11 +19,7 @@ final class PostgresReader implements SourceReader {
         this.feed = feed;
         this.context = context;
         this.point = point;
-        reader = createReader(context, point);
-    }
-
-    private static JournalReader createReader(ReadContext context, FeedPoint point) {
-        return new JournalReader(context.source(), RecordDecoder.forState(point), context.spillDirectory());
+        reader = feed.enterState(point);
     }
 
     @Override
@@ -89,7 +85,7 @@ final class PostgresReader implements SourceReader {
                 return false;
             }
             point = stager.getEnd();
-            reader = createReader(context, point);
+            reader = feed.enterState(point);
             return true;
         }
     }

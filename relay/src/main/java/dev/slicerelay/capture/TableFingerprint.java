@@ -129,6 +129,12 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
         return typeVersion.substring(0, typeVersion.indexOf('/'));
     }
 
+    boolean hasWriterDependentText() {
+        return leaves.values().stream()
+                .flatMap(leaf -> leaf.attributes.stream())
+                .anyMatch(attribute -> attribute.textForm() == Attribute.TextForm.WRITER_DEPENDENT);
+    }
+
     /** Returns the leaves of this table, which has the index {@code table} in its schema. */
     List<LeafRelation> listRelations(int table) {
         return leaves.keySet().stream()

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,20 @@ final class Triggers {
     /** Returns the SQL names of those {@code tableIds} whose trigger is missing, disabled or incompatible with a column type. */
     static List<String> findUncapturedTables(Connection connection, long[] tableIds) throws SQLException {
         return Sql.queryRows(connection, READ_UNCAPTURED_TABLES, row -> row.getString(1), (Object) tableIds);
+    }
+
+    /** Returns those uncaptured tables that have, or lack, a trigger that suffices until a {@link TriggerUpgrader} replaces it. */
+    static List<String> findUncapturedTables(Connection connection, long[] tableIds, boolean hasUsableTrigger)
+            throws SQLException {
+        return Sql.queryRows(
+                        connection,
+                        READ_UNCAPTURED_TABLES,
+                        row -> Map.entry(row.getString(1), row.getBoolean(2)),
+                        (Object) tableIds)
+                .stream()
+                .filter(table -> table.getValue() == hasUsableTrigger)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns the SQL names of the tables that have a trigger and are not among {@code tableIds}. */

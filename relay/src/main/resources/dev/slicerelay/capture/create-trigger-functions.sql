@@ -138,10 +138,14 @@ CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS intege
     FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
 $$;
 
-CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION slicerelay.has_trigger(root oid, required_level integer) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT bool_and(EXISTS (
         SELECT FROM slicerelay.capture_trigger
         WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay')
         AND NOT EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned AND level < required_level))
-    FROM slicerelay.list_relations(root) id, slicerelay.get_trigger_level(root) required_level
+    FROM slicerelay.list_relations(root) id
+$$;
+
+CREATE OR REPLACE FUNCTION slicerelay.is_captured(root oid) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT slicerelay.has_trigger(root, slicerelay.get_trigger_level(root))
 $$;

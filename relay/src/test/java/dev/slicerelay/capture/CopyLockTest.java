@@ -44,6 +44,24 @@ class CopyLockTest {
     }
 
     @Test
+    void openWriterDelaysOnlyTheReplacementOfTrigger() throws SQLException {
+        try (TestFeed feed = TestFeed.start(database);
+                Connection writer = database.connect()) {
+            feed.stopFeed();
+            database.execute("ALTER TABLE first ADD span interval");
+            Sql.executeScript(
+                    writer, "SET IntervalStyle = iso_8601; BEGIN; UPDATE first SET span = '1 day' WHERE id = 0");
+            feed.resumeFeed();
+            feed.assertCopies();
+            database.execute("SET IntervalStyle = iso_8601; UPDATE first SET span = '2 days' WHERE id = 1");
+            feed.assertCopies();
+            Sql.executeScript(writer, "COMMIT");
+            TestFeed.waitUntil(() -> database.queryLong("SELECT max(level) FROM slicerelay.capture_trigger") == 2);
+            feed.assertCopies();
+        }
+    }
+
+    @Test
     void loadsAndAdvancesWhileTwoJobsKeepTheirTablesLocked() throws SQLException {
         try (Connection firstJob = database.connect();
                 Connection secondJob = database.connect()) {

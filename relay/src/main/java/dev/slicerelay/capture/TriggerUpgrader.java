@@ -1,0 +1,61 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.source.Source;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Replaces the triggers that leave the text of a new column to the writer's settings. It has its own thread, because it waits
+ * for the table's writers. Until it succeeds, the feed rereads the rows that are written with a value in such a column.
+ */
+final class TriggerUpgrader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TriggerUpgrader.class);
+    private static final long PERIOD_MILLIS = 500;
+
+    private final Source source;
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("trigger-upgrade").daemon().factory());
+    private volatile List<Long> tableIds = List.of();
+
+    TriggerUpgrader(Source source) {
+        this.source = source;
+    }
+
+    void start() {
+        var _ = executor.scheduleWithFixedDelay(this::upgradeTriggers, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** States the catalog state that the feed has reached. */
+    void setState(CatalogState state) {
+        tableIds = state.tables().stream()
+                .filter(TableFingerprint::hasWriterDependentText)
+                .map(TableFingerprint::id)
+                .toList();
+    }
+
+    private void upgradeTriggers() {
+        long[] ids = tableIds.stream().mapToLong(Long::longValue).toArray();
+        if (ids.length == 0) {
+            return;
+        }
+        try (Connection connection = source.getConnection()) {
+            new Triggers(connection, Horizons.COMMAND_RETRY_LIMIT)
+                    .createTriggers(Triggers.findUncapturedTables(connection, ids, true));
+        } catch (SQLException e) {
+            LOG.atLevel(executor.isShutdown() || Source.isConnectionFailure(e) ? Level.DEBUG : Level.INFO)
+                    .log("Replacing a capture trigger failed and will be retried: {}", e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}
