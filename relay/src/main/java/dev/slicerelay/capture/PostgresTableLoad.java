@@ -1,6 +1,8 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 
@@ -30,6 +33,7 @@ final class PostgresTableLoad implements TableLoad {
     /** Implements {@link FeedSource#copyTables}. */
     static TableLoad copyTables(ReadContext context, Definition definition, BitSet tables, LongConsumer progress)
             throws SQLException {
+        requireUnlocked(context.source(), definition, tables);
         StagedRows rows = new StagedRows(context.spillDirectory());
         try {
             TableLoad load = context.preemptions().runPinned(context.source(), Optional.empty(), pinned -> {
@@ -48,6 +52,23 @@ final class PostgresTableLoad implements TableLoad {
         } catch (SQLException | RuntimeException e) {
             rows.close();
             throw e;
+        }
+    }
+
+    /** Fails while a table is locked for long. The copy would omit it, and all deliveries would then wait for it at the activation. */
+    private static void requireUnlocked(Source source, Definition definition, BitSet tables) throws SQLException {
+        String script = Sql.getResource(PostgresTableLoad.class, "await-relation.sql");
+        try (Connection connection = source.openConnection()) {
+            for (Table table :
+                    tables.stream().mapToObj(definition.schema()::getTable).toList()) {
+                String name =
+                        Statements.quoteIdentifier(table.namespace()) + "." + Statements.quoteIdentifier(table.name());
+                try {
+                    Sql.executeScript(connection, "BEGIN;" + String.format(Locale.ROOT, script, name) + ";COMMIT");
+                } catch (SQLException e) {
+                    throw Retries.isLockUnavailable(e) ? Retries.createLockFailure(table.getDisplayName()) : e;
+                }
+            }
         }
     }
 

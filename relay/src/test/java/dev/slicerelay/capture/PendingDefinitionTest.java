@@ -3,8 +3,10 @@ package dev.slicerelay.capture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.ForeignKey;
+import dev.slicerelay.source.Sql;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +85,23 @@ class PendingDefinitionTest {
                 .map(ForeignKey::name)
                 .containsExactly("price_brand_id_fkey");
         assertThat(listTableNames()).contains("sale").doesNotContain("product");
+    }
+
+    @Test
+    void lockedNewTableKeepsDefinitionPending() throws SQLException {
+        try (Connection locker = database.connect()) {
+            synchronized (feed.sink) {
+                TestFeed.installRules(database, NEW_RULES);
+                Sql.executeScript(locker, "BEGIN; LOCK TABLE tax");
+            }
+            feed.sink.setPreparedFraction(1);
+            TestFeed.waitUntil(() ->
+                    feed.findPendingDefinition().orElseThrow().formatProgress().matches(".*retrying the copy.*tax.*"));
+            database.execute("INSERT INTO price VALUES (2, 1)");
+            feed.awaitConfirmation();
+            assertThat(feed.getRows("price")).hasSize(2);
+        }
+        feed.assertCopies("prepared sale", "prepared tax");
     }
 
     @Test
