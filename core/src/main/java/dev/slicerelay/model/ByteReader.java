@@ -41,38 +41,6 @@ public final class ByteReader {
         throw new MalformedDataException("unterminated varint at offset " + offset);
     }
 
-    /** Reads {@code count} varints into the start of {@code target}. */
-    public void readVarints(long[] target, int count) {
-        byte[] bytes = array;
-        int position = offset;
-        int index = 0;
-        // Lengths and differences of keys often have one byte throughout a column.
-        for (int end = Math.min(count, bytes.length - position); index < end && bytes[position] >= 0; ) {
-            target[index++] = bytes[position++];
-        }
-        // Each step decodes a varint of up to eight bytes with no branch that depends on its length.
-        for (; index < count && position <= bytes.length - Long.BYTES; index++) {
-            long word = (long) ByteWriter.LONG_VIEW.get(bytes, position);
-            long endBits = ~word & 0x8080_8080_8080_8080L;
-            if (endBits == 0) {
-                offset = position;
-                target[index] = readVarint();
-                position = offset;
-                continue;
-            }
-            long mask = endBits ^ (endBits - 1);
-            position += (int) (((mask & 0x0101_0101_0101_0101L) * 0x0101_0101_0101_0101L) >>> 56);
-            word &= mask;
-            word = (word & 0x007F_007F_007F_007FL) | ((word & 0x7F00_7F00_7F00_7F00L) >>> 1);
-            word = (word & 0x0000_3FFF_0000_3FFFL) | ((word & 0x3FFF_0000_3FFF_0000L) >>> 2);
-            target[index] = (word & 0x0FFF_FFFFL) | ((word >>> 32) << 28);
-        }
-        offset = position;
-        for (; index < count; index++) {
-            target[index] = readVarint();
-        }
-    }
-
     /** Reads a varint from 0 to {@code maximum}, inclusive. */
     public int readInt(int maximum) {
         long value = readVarint();

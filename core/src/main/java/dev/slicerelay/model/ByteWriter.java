@@ -53,28 +53,16 @@ public final class ByteWriter {
         return (value << 1) ^ (value >> 63);
     }
 
-    /** Writes the first {@code count} values as {@link #writeVarint} does, without a branch on lengths of up to 8 bytes. */
-    public void writeVarints(long[] values, int count) {
-        reserve(10 * count);
-        byte[] target = array;
-        int offset = size;
-        for (int index = 0; index < count; index++) {
-            long value = values[index];
-            if (value >>> 56 != 0) {
-                size = offset;
-                writeVarint(value);
-                offset = size;
-                continue;
-            }
-            // 37 / 256 replaces a division by 7.
-            int length = ((Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) * 37) >>> 8;
-            long groups = (value & 0x0000_0000_0FFF_FFFFL) | ((value & 0x00FF_FFFF_F000_0000L) << 4);
-            groups = (groups & 0x0000_3FFF_0000_3FFFL) | ((groups & 0x0FFF_C000_0FFF_C000L) << 2);
-            groups += groups & 0x3F80_3F80_3F80_3F80L;
-            LONG_VIEW.set(target, offset, groups | (0x0080_8080_8080_8080L >>> (Long.SIZE - Byte.SIZE * length)));
-            offset += length;
-        }
-        size = offset;
+    /** Appends {@code length} bytes that the caller must write to {@link #getArray}, and returns their offset. */
+    public int allocateBytes(int length) {
+        reserve(length);
+        size += length;
+        return size - length;
+    }
+
+    /** Discards the bytes from {@code newSize} on. */
+    public void truncateBytes(int newSize) {
+        size = newSize;
     }
 
     public void writeFixedLong(long value) {

@@ -1,13 +1,9 @@
 package dev.slicerelay.protocol;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
-import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The payload of a chunk: rows stored column by column, which compresses far better than row by row.
  *
- * <p>Each column has a flag byte, a NULL bitmap if it has NULLs, and its non-NULL values. Longs are zigzag varints of the
- * value or, where that is shorter, of the difference from the previous one. Byte strings are all lengths and then all
- * bytes. The payload starts with the decoded size if the rest is a Zstandard frame, or with 0 if it is uncompressed.
+ * <p>Each column has a flag byte, a NULL bitmap if it has NULLs, and its non-NULL values. Longs are a {@link LongVector}
+ * or, where that is shorter, the first value and a vector of differences. Byte strings are a vector of lengths and then all bytes. A
+ * compressed payload consists of {@link PayloadSections}, so that a reader decompresses only the columns that it needs.
  */
 public final class ChunkCodec {
     public static final int MAX_ROW_COUNT = 4096;
@@ -32,6 +28,10 @@ public final class ChunkCodec {
 
     static final int HAS_NULLS = 1;
     static final int DELTA_ENCODED = 2;
+
+    // RowStub and PartialChunk have the tags 1 and 2.
+    static final int UNCOMPRESSED_TAG = 0;
+    static final int COMPRESSED_TAG = 3;
 
     private ChunkCodec() {}
 
@@ -71,32 +71,20 @@ public final class ChunkCodec {
 
     /** Decodes {@code chunk}, or throws {@link MalformedDataException}. */
     public static RowBlock decodeChunk(Schema schema, Message.Chunk chunk) {
-        return decodeChunk(schema, chunk, new ArrayList<>());
+        RowBlock rows = openChunk(schema, chunk, new ChunkBuffers());
+        for (int column = 0; column < rows.getColumnCount(); column++) {
+            rows.getValues(column);
+        }
+        return rows;
     }
 
-    /** Keeps the result's arrays in {@code columnBuffers}, so the next call with that list invalidates the result. */
-    public static RowBlock decodeChunk(Schema schema, Message.Chunk chunk, List<long[]> columnBuffers) {
+    /** Like {@link #decodeChunk}, but the result decodes each column into {@code buffers} at its first use. */
+    public static RowBlock openChunk(Schema schema, Message.Chunk chunk, ChunkBuffers buffers) {
         if (chunk.table() >= schema.tables().size()) {
             throw new MalformedDataException("chunk names table " + chunk.table() + " of "
                     + schema.tables().size());
         }
         List<Column> columns = getChunkColumns(schema.getTable(chunk.table()), chunk.operation());
-        byte[] payload = chunk.payload();
-        ByteReader input = new ByteReader(payload);
-        int decodedSize = input.readInt(MAX_DECODED_BYTES);
-        int start = input.skip(0);
-        if (decodedSize == 0) {
-            return new RowBlock(columns, chunk.rowCount(), payload, start, columnBuffers);
-        }
-        if (!input.hasRemaining() || Zstd.getFrameContentSize(payload, start, payload.length - start) != decodedSize) {
-            throw new MalformedDataException("compressed chunk does not have the declared size " + decodedSize);
-        }
-        byte[] decoded = new byte[decodedSize];
-        try {
-            Zstd.decompressByteArray(decoded, 0, decodedSize, payload, start, payload.length - start);
-        } catch (ZstdException e) {
-            throw new MalformedDataException("chunk cannot be decompressed: " + e.getMessage(), e);
-        }
-        return new RowBlock(columns, chunk.rowCount(), decoded, 0, columnBuffers);
+        return new RowBlock(columns, chunk.rowCount(), chunk.payload(), buffers);
     }
 }

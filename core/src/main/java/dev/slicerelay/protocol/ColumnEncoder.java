@@ -1,7 +1,5 @@
 package dev.slicerelay.protocol;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.protocol.RowColumns.Selection;
@@ -10,27 +8,24 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers selected rows into the payload of {@link ChunkCodec}. Instances are pooled, because their buffers and compression
  * context are several times as large as a payload.
  */
 final class ColumnEncoder {
-    private static final int MIN_COMPRESSED_BYTES = 1024;
-    private static final int COMPRESSION_LEVEL = 1;
+
     private static final int SAMPLE_COUNT = 256;
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
     private static final Deque<ColumnEncoder> IDLE_ENCODERS = new ConcurrentLinkedDeque<>();
 
+    private final SectionWriter sections = new SectionWriter();
     private ByteWriter output = new ByteWriter();
-    private byte[] compressed = new byte[0];
-    private @Nullable ZstdCompressCtx compressor;
 
-    /** The non-NULL values of the current column, and the varints that stand for them. */
+    /** The non-NULL values of the current column, and the differences or lengths that stand for them. */
     private long[] values = new long[0];
 
-    private long[] varints = new long[0];
+    private long[] derivedValues = new long[0];
     private byte[] nulls = new byte[0];
     private int rowCount;
     private int valueCount;
@@ -49,10 +44,11 @@ final class ColumnEncoder {
                         columnIndexes.applyAsInt(column),
                         columns.get(column).kind().isLong(),
                         selections);
+                encoder.sections.endColumn();
             }
-            return encoder.finishPayload();
+            return encoder.sections.finishPayload();
         } finally {
-            encoder.releaseLargeBuffers();
+
             IDLE_ENCODERS.push(encoder);
         }
     }
@@ -61,11 +57,10 @@ final class ColumnEncoder {
         rowCount = newRowCount;
         if (values.length < rowCount) {
             values = new long[rowCount];
-            varints = new long[rowCount];
+            derivedValues = new long[rowCount];
             nulls = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
         }
-        output.clear();
-        output.writeVarint(0);
+        output = sections.startPayload();
     }
 
     private void writeColumn(int column, boolean isLong, List<Selection> selections) {
@@ -126,52 +121,27 @@ final class ColumnEncoder {
     }
 
     private void writeLongs(boolean isDeltaEncoded) {
-        long previousMask = isDeltaEncoded ? -1 : 0;
-        long previous = 0;
-        for (int index = 0; index < valueCount; index++) {
-            varints[index] = ByteWriter.toZigzag(values[index] - previous);
-            previous = values[index] & previousMask;
+        if (!isDeltaEncoded) {
+            LongVector.writeValues(values, valueCount, output, sections::endPart);
+            return;
         }
-        output.writeVarints(varints, valueCount);
+        output.writeSigned(values[0]);
+        for (int index = 1; index < valueCount; index++) {
+            derivedValues[index - 1] = values[index] - values[index - 1];
+        }
+        LongVector.writeValues(derivedValues, valueCount - 1, output, sections::endPart);
     }
 
     private void writeLengths() {
         for (int index = 0; index < valueCount; index++) {
-            varints[index] = values[index] & Integer.MAX_VALUE;
+            derivedValues[index] = values[index] & Integer.MAX_VALUE;
         }
-        output.writeVarints(varints, valueCount);
+        LongVector.writeValues(derivedValues, valueCount, output, sections::endPart);
     }
 
     private void writeByteStrings(byte[] source, int fromValue, int toValue) {
         for (int index = fromValue; index < toValue; index++) {
             output.writeRaw(source, (int) (values[index] >>> 32), (int) values[index]);
-        }
-    }
-
-    private byte[] finishPayload() {
-        if (output.size() < MIN_COMPRESSED_BYTES) {
-            return output.toByteArray();
-        }
-        if (compressor == null) {
-            compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
-        }
-        int decodedSize = output.size() - 1;
-        ByteWriter header = new ByteWriter();
-        header.writeVarint(decodedSize);
-        int maxLength = (int) Zstd.compressBound(decodedSize);
-        if (compressed.length < header.size() + maxLength) {
-            compressed = new byte[header.size() + maxLength];
-        }
-        System.arraycopy(header.getArray(), 0, compressed, 0, header.size());
-        int length =
-                compressor.compressByteArray(compressed, header.size(), maxLength, output.getArray(), 1, decodedSize);
-        return Arrays.copyOf(compressed, header.size() + length);
-    }
-
-    private void releaseLargeBuffers() {
-        if (output.getArray().length > MAX_RETAINED_BYTES) {
-            output = new ByteWriter();
-            compressed = new byte[0];
         }
     }
 }

@@ -5,45 +5,43 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.ValueKind;
+import java.util.Arrays;
 import java.util.List;
 
-/** The decoded rows of one chunk, and a cursor over them. Not thread-safe. */
+/**
+ * The rows of one chunk, and a cursor over them. A column is decoded at its first use, which may throw {@link
+ * MalformedDataException}. Not thread-safe.
+ */
 public final class RowBlock implements Row {
+
+    private static final int[] NO_ROWS = {};
+
     private final int rowCount;
+    private final PayloadSections sections;
+    private final ChunkBuffers buffers;
     private final byte[] data;
     private final List<Column> columns;
     private final boolean[] longColumns;
     /** For each column, the offset of its NULL bitmap in {@code data}, or -1. */
     private final int[] nullOffsets;
-    /** For each column and row, the long value, or a byte string's offset and length. */
+    /** For each column and row, the long value, or a byte string's offset and length. A column is null until it is decoded. */
     private final long[][] values;
 
+    private final int[][] nullRows;
     private int currentRow;
 
-    RowBlock(List<Column> columns, int rowCount, byte[] data, int start, List<long[]> columnBuffers) {
+    RowBlock(List<Column> columns, int rowCount, byte[] payload, ChunkBuffers buffers) {
         this.rowCount = rowCount;
-        this.data = data;
         this.columns = columns;
+        this.buffers = buffers;
+        sections = new PayloadSections(payload, columns.size(), buffers);
+        data = sections.getDecodedBytes();
         longColumns = new boolean[columns.size()];
         nullOffsets = new int[columns.size()];
+        nullRows = new int[columns.size()][];
         values = new long[columns.size()][];
-        ByteReader input = new ByteReader(data);
-        input.skip(start);
         for (int column = 0; column < values.length; column++) {
-            int flags = input.readByte();
-            int nullOffset = (flags & ChunkCodec.HAS_NULLS) == 0 ? -1 : input.skip((rowCount + 7) >>> 3);
-            nullOffsets[column] = nullOffset;
             longColumns[column] = columns.get(column).kind().isLong();
-            values[column] = reserveBuffer(columnBuffers, column);
-            readVarints(input, nullOffset, values[column]);
-            if (longColumns[column]) {
-                decodeLongs(values[column], nullOffset, (flags & ChunkCodec.DELTA_ENCODED) != 0);
-            } else {
-                readByteStrings(input, values[column]);
-            }
-        }
-        if (input.hasRemaining()) {
-            throw new MalformedDataException("trailing bytes after a chunk of " + rowCount + " rows");
         }
     }
 
@@ -52,15 +50,18 @@ public final class RowBlock implements Row {
     }
 
     /**
-     * Returns a column's value for each row, in an array that the caller must not modify. For a byte string, the upper half is its
-     * offset in {@link #getArray} and the lower half its length. A NULL is 0 or empty.
+     * Returns a column's value for each row, at the start of an array that the caller must not modify. For a byte string, the upper
+     * half is its offset in {@link #getArray} and the lower half its length. A NULL is 0 or empty.
      */
     public long[] getValues(int column) {
-        return values[column];
+        long[] result = values[column];
+        return result != null ? result : decodeSection(column);
     }
 
-    public boolean hasNulls(int column) {
-        return nullOffsets[column] >= 0;
+    /** Returns the ascending indexes of the rows in which {@code column} is NULL. The caller must not modify them. */
+    public int[] getNullRows(int column) {
+        getValues(column);
+        return nullRows[column];
     }
 
     /** Positions the cursor on {@code row} and returns it. */
@@ -86,12 +87,14 @@ public final class RowBlock implements Row {
 
     @Override
     public boolean isNull(int column) {
-        return isNullAt(nullOffsets[column], currentRow);
+        getValues(column);
+        int offset = nullOffsets[column];
+        return offset >= 0 && (data[offset + (currentRow >>> 3)] & (1 << (currentRow & 7))) != 0;
     }
 
     @Override
     public long getLong(int column) {
-        return values[column][currentRow];
+        return getValues(column)[currentRow];
     }
 
     @Override
@@ -101,65 +104,94 @@ public final class RowBlock implements Row {
 
     @Override
     public int getOffset(int column) {
-        return (int) (values[column][currentRow] >>> 32);
+        return (int) (getLong(column) >>> 32);
     }
 
     @Override
     public int getLength(int column) {
-        return (int) values[column][currentRow];
+        return (int) getLong(column);
     }
 
-    private boolean isNullAt(int nullOffset, int row) {
-        return nullOffset >= 0 && isBitSet(nullOffset, row);
-    }
-
-    private boolean isBitSet(int bitmapOffset, int row) {
-        return (data[bitmapOffset + (row >>> 3)] & (1 << (row & 7))) != 0;
-    }
-
-    private long[] reserveBuffer(List<long[]> buffers, int column) {
-        if (column == buffers.size()) {
-            buffers.add(new long[rowCount]);
-        } else if (buffers.get(column).length != rowCount) {
-            buffers.set(column, new long[rowCount]);
+    /** Decodes all columns of the section that has {@code column}, and returns the values of that one. */
+    private long[] decodeSection(int column) {
+        PayloadSections.Section section = sections.decompressSection(column);
+        ByteReader input = new ByteReader(data);
+        input.skip(section.offset());
+        for (int index = section.firstColumn(); index < section.endColumn(); index++) {
+            values[index] = decodeColumn(input, index);
         }
-        return buffers.get(column);
+        int length = input.skip(0) - section.offset();
+        if (length != section.length()) {
+            throw new MalformedDataException(
+                    rowCount + " rows occupy " + length + " bytes of a chunk section of " + section.length());
+        }
+        return values[column];
     }
 
-    /** Reads the varint of each row into {@code result}, with 0 for a NULL. */
-    private void readVarints(ByteReader input, int nullOffset, long[] result) {
-        int valueCount = rowCount;
-        for (int row = 0; nullOffset >= 0 && row < rowCount; row++) {
-            valueCount -= isBitSet(nullOffset, row) ? 1 : 0;
+    private long[] decodeColumn(ByteReader input, int column) {
+        int flags = input.readByte();
+        boolean hasNulls = (flags & ChunkCodec.HAS_NULLS) != 0;
+        nullOffsets[column] = hasNulls ? input.skip((rowCount + 7) >>> 3) : -1;
+        nullRows[column] = hasNulls ? listSetBits(nullOffsets[column]) : NO_ROWS;
+        int valueCount = rowCount - nullRows[column].length;
+        long[] result = buffers.reserveValues(column, rowCount);
+        if (longColumns[column] && (flags & ChunkCodec.DELTA_ENCODED) != 0) {
+            long firstValue = input.readSigned();
+            LongVector.readValues(input, data, result, valueCount - 1);
+            sumDifferences(firstValue, result, valueCount);
+        } else {
+            LongVector.readValues(input, data, result, valueCount);
         }
-        input.readVarints(result, valueCount);
-        for (int row = rowCount - 1; row >= valueCount; row--) {
-            result[row] = isBitSet(nullOffset, row) ? 0 : result[--valueCount];
+        if (!longColumns[column]) {
+            readByteStrings(input, result, valueCount);
+        }
+        if (hasNulls) {
+            insertNulls(result, valueCount, nullOffsets[column]);
+        }
+        return result;
+    }
+
+    /** Like {@link #insertNulls}, it has no branch on a bit, which would be mispredicted. */
+    private int[] listSetBits(int bitmapOffset) {
+        byte[] bitmap = data;
+        int[] rows = new int[rowCount];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            rows[count] = row;
+            count += (bitmap[bitmapOffset + (row >>> 3)] >> (row & 7)) & 1;
+        }
+        return Arrays.copyOf(rows, count);
+    }
+
+    private void insertNulls(long[] result, int valueCount, int bitmapOffset) {
+        byte[] bitmap = data;
+        for (int row = rowCount - 1, index = valueCount; row >= index; row--) {
+            int valueMask = ((bitmap[bitmapOffset + (row >>> 3)] >> (row & 7)) & 1) - 1;
+            index += valueMask;
+            result[row] = result[index] & valueMask;
         }
     }
 
-    private void decodeLongs(long[] result, int nullOffset, boolean delta) {
-        long previousMask = delta ? -1 : 0;
-        long previous = 0;
-        for (int row = 0; row < result.length; row++) {
-            if (!isNullAt(nullOffset, row)) {
-                previous = ByteReader.decodeZigzag(result[row]) + (previous & previousMask);
-                result[row] = previous;
-            }
+    private static void sumDifferences(long firstValue, long[] result, int count) {
+        long value = firstValue;
+        for (int index = 0; index < count; index++) {
+            long difference = result[index];
+            result[index] = value;
+            value += difference;
         }
     }
 
     /** Adds its offset to each length in {@code result}. */
-    private void readByteStrings(ByteReader input, long[] result) {
+    private void readByteStrings(ByteReader input, long[] result, int count) {
         int start = input.skip(0);
         long offset = start;
-        for (int row = 0; row < result.length; row++) {
-            long length = result[row];
+        for (int index = 0; index < count; index++) {
+            long length = result[index];
             if (length < 0 || length > data.length - offset) {
                 throw new MalformedDataException(
                         "expected " + length + " bytes at offset " + offset + " of " + data.length);
             }
-            result[row] = offset << 32 | length;
+            result[index] = offset << 32 | length;
             offset += length;
         }
         input.skip((int) offset - start);

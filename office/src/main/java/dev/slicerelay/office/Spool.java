@@ -3,6 +3,7 @@ package dev.slicerelay.office;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
+import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one delivery: in memory up to a limit, and in a temporary file beyond it. Not thread-safe. */
-public final class Spool implements Iterable<Chunk> {
+public final class Spool implements StoredChunks {
     /** The approximate heap size of a chunk without its payload. */
     private static final int CHUNK_OVERHEAD_BYTES = 128;
 
@@ -141,6 +142,11 @@ public final class Spool implements Iterable<Chunk> {
     @Override
     public Iterator<Chunk> iterator() {
         return file == null ? chunks.iterator() : file.iterator();
+    }
+
+    @Override
+    public Chunk readChunk(int index) {
+        return file == null ? chunks.get(index) : file.readChunk(index);
     }
 
     /** Discards the chunks and releases the file. */

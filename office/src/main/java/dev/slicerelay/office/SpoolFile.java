@@ -1,6 +1,7 @@
 package dev.slicerelay.office;
 
 import dev.slicerelay.io.FileOperations;
+import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.MessageCodec;
 import java.io.EOFException;
@@ -9,14 +10,17 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * A temporary file of chunks, which the operating system deletes even if the process is killed.
  *
  * <p>A chunk is two blocks: the message without its payload, and the payload. A block is a length, a CRC-32C and bytes.
  */
-final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
+final class SpoolFile implements StoredChunks, AutoCloseable {
     /** Limits the native buffer that the JDK allocates, and then caches, for each file operation. */
     private static final int MAX_IO_BYTES = 128 * 1024;
 
@@ -26,6 +30,8 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
     private final FileChannel channel;
     /** One thread appends, while another may read the chunks that are complete. */
     private volatile long size;
+    /** The position of each chunk. */
+    private final List<Long> positions = Collections.synchronizedList(new ArrayList<>());
 
     SpoolFile(Path directory) {
         this.directory = directory;
@@ -38,6 +44,7 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
 
     void appendChunk(Chunk chunk) {
         try {
+            positions.add(size);
             appendBlock(MessageCodec.encodeMessage(replacePayload(chunk, new byte[0])));
             appendBlock(chunk.payload());
         } catch (IOException e) {
@@ -47,7 +54,12 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
 
     @Override
     public Iterator<Chunk> iterator() {
-        return new ChunkReader();
+        return new ChunkReader(0);
+    }
+
+    @Override
+    public Chunk readChunk(int index) {
+        return new ChunkReader(positions.get(index)).next();
     }
 
     @Override
@@ -89,6 +101,10 @@ final class SpoolFile implements Iterable<Chunk>, AutoCloseable {
 
     private final class ChunkReader implements Iterator<Chunk> {
         private long position;
+
+        ChunkReader(long position) {
+            this.position = position;
+        }
 
         @Override
         public boolean hasNext() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
+import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import java.util.Iterator;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>It reads from the spool, so a rollback loses no chunk. It commits only after {@link #commitDelivery}. Until it is done
  * it owns the database, and the session's thread must not use that.
  */
-final class StreamingApply {
+final class StreamingApply implements StoredChunks {
     private static final Logger LOG = LoggerFactory.getLogger(StreamingApply.class);
     /** A shorter overlap gains too little to justify a thread. */
     private static final long MIN_OVERLAP_MILLIS = 200;
@@ -85,13 +86,23 @@ final class StreamingApply {
     /** Runs on the other thread. */
     void runTransaction(Schema schema, Message.Begin begin) {
         try {
-            database.applyDelivery(schema, begin.from(), this::getTarget, ChunkIterator::new, begin.expectedRowCount());
+            database.applyDelivery(schema, begin.from(), this::getTarget, this, begin.expectedRowCount());
             committed.complete(true);
         } catch (RuntimeException e) {
             LOG.debug("Rolled back a delivery that was still arriving", e);
         } finally {
             committed.complete(false);
         }
+    }
+
+    @Override
+    public Iterator<Chunk> iterator() {
+        return new ChunkIterator();
+    }
+
+    @Override
+    public Chunk readChunk(int index) {
+        return spool.readChunk(index);
     }
 
     private synchronized Position getTarget() {

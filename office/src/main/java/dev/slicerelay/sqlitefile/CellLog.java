@@ -89,7 +89,7 @@ final class CellLog extends ChangeLog {
             int end = continuingBlocks.nextClearBit(start + 1);
             if (end - start >= Math.min(MIN_RUN_BLOCK_COUNT, unsortedExtents.size())) {
                 sortBlocks(unsortedStart, start);
-                runs.add(new ArrayList<>(unsortedExtents.subList(start, end)));
+                runs.add(new SpilledRun(space.getFile(), order, new ArrayList<>(unsortedExtents.subList(start, end))));
                 unsortedStart = end;
             }
             start = ascendingBlocks.nextSetBit(end);

@@ -20,6 +20,14 @@ final class ChangeBlock extends CellList {
         super(order);
     }
 
+    /** Returns an empty block that takes over the cell buffer of this one. */
+    ChangeBlock transferBytes(KeyOrder newOrder) {
+        ChangeBlock block = new ChangeBlock(newOrder);
+        block.bytes = bytes;
+        block.bounds[0] = bytes.length;
+        return block;
+    }
+
     /** Precedes any access to the cells. Deletes and reference checks need only the keys, and never call it. */
     void encodeCells() {
         if (lacksCells) {

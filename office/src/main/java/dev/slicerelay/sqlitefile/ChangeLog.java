@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The changes of one sorter in one representation. From oldest to newest, they are in sorted runs in the spill file,
- * in unsorted blocks in that file, and in a buffer.
+ * The changes of one sorter in one representation. From oldest to newest, they are in sorted runs,
+ * in unsorted blocks in the spill file, and in a buffer.
  */
 abstract class ChangeLog {
     /** Bounds the memory of a cursor, which holds one block of each run. */
@@ -14,7 +14,7 @@ abstract class ChangeLog {
 
     final SortSpace space;
     final KeyOrder order;
-    final List<List<SpillFile.Extent>> runs = new ArrayList<>();
+    final List<RunReader.Factory> runs = new ArrayList<>();
     final List<SpillFile.Extent> unsortedExtents = new ArrayList<>();
     boolean hasDroppedChanges;
 
@@ -45,8 +45,8 @@ abstract class ChangeLog {
         // Only adjacent runs are merged, so that their order still decides among equal keys.
         for (int start = 0; runs.size() > MAX_RUN_COUNT; start = start + 2 < runs.size() ? start + 1 : 0) {
             int groupSize = Math.min(MAX_RUN_COUNT, runs.size() - MAX_RUN_COUNT + 1);
-            List<List<SpillFile.Extent>> group = runs.subList(start, Math.min(runs.size(), start + groupSize));
-            ChangeCursor cursor = new ChangeCursor(this, openReaders(group));
+            List<RunReader.Factory> group = runs.subList(start, Math.min(runs.size(), start + groupSize));
+            ChangeCursor cursor = new ChangeCursor(this, openReaders(group, true));
             RunWriter writer = new RunWriter(space, order);
             while (cursor.advanceChange()) {
                 writer.copyChange(cursor.block, cursor.index);
@@ -57,16 +57,16 @@ abstract class ChangeLog {
     }
 
     /** Returns the runs from oldest to newest. Requires {@link #sortChanges}. */
-    final List<RunReader> openRuns() {
-        List<RunReader> readers = openReaders(runs);
-        readers.add(new RunReader(space, readBuffer(), List.of()));
+    final List<RunReader> openRuns(boolean readsRecords) {
+        List<RunReader> readers = openReaders(runs, readsRecords);
+        readers.add(new RunReader(readBuffer()));
         return readers;
     }
 
-    private List<RunReader> openReaders(List<List<SpillFile.Extent>> group) {
+    private static List<RunReader> openReaders(List<RunReader.Factory> group, boolean readsRecords) {
         List<RunReader> readers = new ArrayList<>();
-        for (List<SpillFile.Extent> run : group) {
-            readers.add(new RunReader(space, new ChangeBlock(order), run));
+        for (RunReader.Factory run : group) {
+            readers.add(run.openReader(readsRecords));
         }
         return readers;
     }

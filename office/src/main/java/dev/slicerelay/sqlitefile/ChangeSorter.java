@@ -33,11 +33,37 @@ public final class ChangeSorter {
         System.arraycopy(record, offset, block.bytes, block.bounds[block.count - 1] - length, length);
     }
 
-    /** Adds the encoded rows of {@code batch} to a rowid table. */
-    public void addRows(RecordBatch batch) throws IOException {
-        requireRowidOrder();
+    public KeyOrder getOrder() {
+        return order;
+    }
+
+    /** Adds the changes of {@code batch}, which must be encoded for this sorter's order. */
+    public void addChanges(RecordBatch batch) throws IOException {
+        ChangeBlock block = batch.cells;
+        if (!block.order.equals(order)) {
+            throw new IllegalArgumentException("batch is encoded for another order than the sorter's");
+        }
         isEmpty = false;
-        cells.addChanges(batch.cells);
+        if (!packsEntries || !PackedEntries.hasPackableKey(block)) {
+            cells.addChanges(block);
+            return;
+        }
+        for (int index = 0; index < block.count; index++) {
+            addEntry(
+                    block.bytes,
+                    block.getPayloadOffset(index),
+                    block.getPayloadSize(index),
+                    block.deleteFlags[index] != 0);
+        }
+    }
+
+    /** Adds the changes of {@code run} without reading them. It may grow until the next call of this sorter. */
+    public void addRun(SortedRun run) throws IOException {
+        isEmpty = false;
+        packsEntries = false;
+        cells.spillBuffer();
+        cells.sortChanges();
+        cells.runs.add(new ExternalRun(run, order));
     }
 
     private void requireRowidOrder() {
@@ -110,14 +136,20 @@ public final class ChangeSorter {
         addEntry(writer.getBytes(), writer.getOffset(), writer.getLength(), isDelete);
     }
 
-    /** Adds an entry of {@code field} and the rowid for each row of {@code batch}, or returns false and adds none. */
-    public boolean tryAddIntegerEntries(RecordBatch batch, int field) throws IOException {
-        long[] entries = packsEntries ? batch.packEntries(field) : null;
-        if (entries == null) {
+    /**
+     * Adds {@code count} entries of a value and a rowid, or returns false and adds none. At each of {@code nullIndexes}, the
+     * element of {@code values} is 0 and stands for NULL.
+     */
+    public boolean tryAddIntegerEntries(long[] values, int[] nullIndexes, long[] rowids, int count) throws IOException {
+        long[] entries = cells.space.radixSorter.reserveInput(count);
+        if (!packsEntries || !PackedEntries.tryPackEntries(values, rowids, count, entries)) {
             return false;
         }
+        for (int index : nullIndexes) {
+            entries[index] = PackedEntries.packEntry(PackedEntries.NULL_VALUE, rowids[index], false);
+        }
         isEmpty = false;
-        packedEntries.addEntries(entries, batch.getRowCount());
+        packedEntries.addEntries(entries, count);
         return true;
     }
 
@@ -136,18 +168,15 @@ public final class ChangeSorter {
         return createCursor(true);
     }
 
-    /** Like {@link #openCursor}, but the records of a rowid table's rows are not read, and must not be accessed. */
+    /** Like {@link #openCursor}, but only the keys and the delete flags may be accessed. */
     public ChangeCursor openKeyCursor() throws IOException {
-        return createCursor(order.isIndex());
+        return createCursor(false);
     }
 
-    private ChangeCursor createCursor(boolean readsCells) throws IOException {
+    private ChangeCursor createCursor(boolean readsRecords) throws IOException {
         sortChanges();
-        List<RunReader> runs = packedEntries.openRuns();
-        runs.addAll(cells.openRuns());
-        for (RunReader run : runs) {
-            run.readsCells = readsCells;
-        }
+        List<RunReader> runs = packedEntries.openRuns(readsRecords);
+        runs.addAll(cells.openRuns(readsRecords));
         return new ChangeCursor(cells, runs);
     }
 

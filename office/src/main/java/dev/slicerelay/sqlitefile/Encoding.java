@@ -1,8 +1,15 @@
 package dev.slicerelay.sqlitefile;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** The big-endian integers and the varints of SQLite's file format. */
 final class Encoding {
     static final int MAX_VARINT_SIZE = 9;
+
+    /** Little-endian, because the C1 compiler has no instruction for reversing bytes, and would call a method. */
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Encoding() {}
 

@@ -20,6 +20,28 @@ final class PackedEntries {
         return (value + 1) << VALUE_SHIFT | rowid << 1 | (isDelete ? 1 : 0);
     }
 
+    /** Packs {@code count} inserts into {@code entries}, and returns false if a number is not packable. */
+    static boolean tryPackEntries(long[] values, long[] rowids, int count, long[] entries) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            long value = values[index];
+            long rowid = rowids[index];
+            bits |= value | (value + 1) | rowid | (rowid + 1);
+            entries[index] = (value + 1) << VALUE_SHIFT | rowid << 1;
+        }
+        return bits >>> (Integer.SIZE - 1) == 0;
+    }
+
+    /** Returns whether the key of some change in {@code block} may equal that of a packed entry. */
+    static boolean hasPackableKey(ChangeBlock block) {
+        for (int index = 0; index < block.count; index++) {
+            if (block.highKeys[index] < 1L << VALUE_SHIFT && block.lowKeys[index] >>> VALUE_SHIFT == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Sorts the first {@code count} entries, keeps the last change of each key, and returns the remaining count. */
     static int sortEntries(long[] entries, int count, RadixSorter sorter) {
         // Rowids usually ascend in the input, and then a stable sort by value is sufficient.

@@ -64,8 +64,9 @@ final class PackedEntryLog extends ChangeLog {
         }
         unsortedExtents.clear();
         PackedRunMerger merger = new PackedRunMerger(space.getFile(), space.blockChangeCount);
-        runs.add(merger.mergeRuns(groups).extents());
-        hasDroppedChanges |= countEntries(runs.getLast()) < entryCount;
+        List<SpillFile.Extent> extents = merger.mergeRuns(groups).extents();
+        runs.add(new SpilledRun(space.getFile(), order, extents));
+        hasDroppedChanges |= countEntries(extents) < entryCount;
     }
 
     private static long countEntries(List<SpillFile.Extent> extents) {

@@ -15,7 +15,9 @@ public final class RecordBatch {
     /** The bytes of a field beside those of a byte string: a serial type and a number, or a longer serial type. */
     private static final int MAX_FIELD_OVERHEAD = 1 + Long.BYTES;
     /** The values of a batch then stay in the first-level cache. */
-    private static final int TARGET_VALUE_COUNT = 1024;
+    private static final int TARGET_VALUE_COUNT = 2048;
+
+    private static final byte[] ZEROS = new byte[TARGET_VALUE_COUNT];
 
     // Both arrays are in row order. A byte string's value is its offset in sharedBytes, or the complement of that in
     // ownBytes.
@@ -27,12 +29,12 @@ public final class RecordBatch {
     private int fieldCount;
     private int rowCount;
     private long sharedByteCount;
-    private final long[] packedEntries = new long[TARGET_VALUE_COUNT];
+
     private final BitSet nullFields = new BitSet();
     private final RecordReader reader = new RecordReader();
 
-    /** The result of {@link #encodeRows}. */
-    final ChangeBlock cells = new ChangeBlock(KeyOrder.ROWID);
+    /** The encoded changes. */
+    ChangeBlock cells = new ChangeBlock(KeyOrder.ROWID);
 
     /** Starts a batch whose byte strings may be ranges of {@code bytes}. It has from 1 to {@code maxRowCount} rows. */
     public void startBatch(int newFieldCount, int maxRowCount, byte[] bytes) {
@@ -52,13 +54,62 @@ public final class RecordBatch {
         return rowCount;
     }
 
-    /** Sets {@code field} of all rows to the elements of {@code integers} from {@code fromIndex} on. */
-    public void setIntegers(int field, long[] integers, int fromIndex) {
-        for (int row = 0, index = field; row < rowCount; row++, index += fieldCount) {
-            long value = integers[fromIndex + row];
+    /**
+     * Sets {@code field} of all rows to the elements of {@code integers} from {@code fromIndex} on. Returns whether one is negative.
+     */
+    public boolean setIntegers(int field, long[] integers, int fromIndex) {
+        long bits = 0;
+        for (int row = fromIndex, endRow = row + rowCount, index = field; row < endRow; row++, index += fieldCount) {
+            long value = integers[row];
+            bits |= value;
             values[index] = value;
-            types[index] = SerialTypes.getIntegerType(value);
+            types[index] = value >>> 23 == 0
+                    ? SerialTypes.getSmallIntegerType((int) value)
+                    : SerialTypes.getIntegerType(value);
         }
+        return bits < 0;
+    }
+
+    /** As {@link #setIntegers}, for the quotients by {@code divisor} under NUMERIC affinity, which stores a whole one as an integer. */
+    public boolean setQuotients(int field, long[] dividends, int fromIndex, double divisor) {
+        long bits = 0;
+        for (int row = fromIndex, endRow = row + rowCount, index = field; row < endRow; row++, index += fieldCount) {
+            long dividend = dividends[row];
+            bits |= dividend;
+            double quotient = (double) dividend / divisor;
+            if (isStoredAsInteger(quotient)) {
+                values[index] = (long) quotient;
+                types[index] = SerialTypes.getIntegerType((long) quotient);
+            } else {
+                values[index] = Double.doubleToRawLongBits(quotient);
+                types[index] = SerialTypes.REAL;
+            }
+        }
+        return bits < 0;
+    }
+
+    /** Returns whether NUMERIC affinity converts {@code number}. */
+    public static boolean isStoredAsInteger(double number) {
+        return (double) (long) number == number && Math.abs(number) < 0x1p63;
+    }
+
+    /**
+     * Sets {@code field} of all rows to texts of {@code length} bytes, and returns the offset in {@link #getTextBytes} at which the
+     * caller writes them consecutively.
+     */
+    public int reserveTexts(int field, int length) {
+        int start = reserveBytes(rowCount * length);
+        int type = SerialTypes.EMPTY_TEXT + 2 * length;
+        for (int offset = start, index = field; offset < ownByteCount; offset += length, index += fieldCount) {
+            values[index] = ~offset;
+            types[index] = type;
+        }
+        return start;
+    }
+
+    /** The result is valid until the next value is set. */
+    public byte[] getTextBytes() {
+        return ownBytes;
     }
 
     /** As {@link #setIntegers}. The upper half of each of {@code ranges} is an offset in the batch's bytes, and the lower a length. */
@@ -126,22 +177,23 @@ public final class RecordBatch {
     }
 
     private int copyBytes(byte[] source, int offset, int length) {
+        int start = reserveBytes(length);
+        System.arraycopy(source, offset, ownBytes, start, length);
+        return ~start;
+    }
+
+    private int reserveBytes(int length) {
         int start = ownByteCount;
         ownByteCount = Math.addExact(start, length);
         if (ownByteCount > ownBytes.length) {
             ownBytes = Arrays.copyOf(ownBytes, Math.max(ownByteCount, 2 * start));
         }
-        System.arraycopy(source, offset, ownBytes, start, length);
-        return ~start;
+        return start;
     }
 
     /** Encodes all rows, whose rowids are the elements of {@code rowids} from {@code fromIndex} on, or 0 if it is null. */
     public void encodeRows(long @Nullable [] rowids, int fromIndex) {
-        long maxOverhead = rowCount * (MAX_CELL_OVERHEAD + (long) fieldCount * MAX_FIELD_OVERHEAD);
-        cells.count = 0;
-        cells.reserveCapacity(rowCount, Math.toIntExact(maxOverhead + sharedByteCount + ownByteCount));
-        cells.count = rowCount;
-        byte[] target = cells.bytes;
+        byte[] target = reserveCells(KeyOrder.ROWID, false);
         int offset = target.length;
         for (int row = 0; row < rowCount; row++) {
             long rowid = rowids == null ? 0 : rowids[fromIndex + row];
@@ -152,6 +204,59 @@ public final class RecordBatch {
             cells.highKeys[row] = rowid;
             cells.bounds[row + 1] = offset;
         }
+    }
+
+    /** Encodes all rows as the entries of an index, or the rows of a table WITHOUT ROWID. */
+    public void encodeEntries(KeyOrder order, boolean isDelete) throws DatabaseFormatException {
+        byte[] target = reserveCells(order, isDelete);
+        int keyFieldCount = order.getFieldCount();
+        int offset = target.length;
+        for (int row = 0; row < rowCount; row++) {
+            int firstIndex = row * fieldCount;
+            // One field without bytes leaves the cell a byte short of the minimum.
+            offset -= fieldCount == 1 && SerialTypes.getSize(types[firstIndex]) == 0 ? 1 : 0;
+            int recordOffset = prependHeader(firstIndex, target, prependValues(firstIndex, target, offset));
+            reader.wrapKey(target, recordOffset, offset - recordOffset, keyFieldCount);
+            offset = Encoding.prependVarint(target, recordOffset, offset - recordOffset);
+            long highKey = order.computeHighKey(reader);
+            cells.highKeys[row] = highKey;
+            cells.lowKeys[row] = order.computeLowKey(reader, keyFieldCount, highKey);
+            cells.bounds[row + 1] = offset;
+        }
+    }
+
+    /** Replaces the batch with 1 to {@code maxRowCount} changes of a rowid table that have no records. */
+    public void encodeRowids(long[] rowids, int fromIndex, int maxRowCount, boolean isDelete) {
+        startBatch(1, maxRowCount, ownBytes);
+        // Such a cell is only its record's length. It occupies a byte, because an empty block stands for packed
+        // entries.
+        byte[] target = reserveCells(KeyOrder.ROWID, isDelete, rowCount);
+        System.arraycopy(rowids, fromIndex, cells.highKeys, 0, rowCount);
+        System.arraycopy(ZEROS, 0, target, target.length - rowCount, rowCount);
+        int[] bounds = cells.bounds;
+        for (int row = rowCount; row > 0; row--) {
+            bounds[row] = target.length - row;
+        }
+    }
+
+    private byte[] reserveCells(KeyOrder order, boolean isDelete) {
+        long maxOverhead = rowCount * (MAX_CELL_OVERHEAD + (long) fieldCount * MAX_FIELD_OVERHEAD);
+        return reserveCells(order, isDelete, Math.toIntExact(maxOverhead + sharedByteCount + ownByteCount));
+    }
+
+    private byte[] reserveCells(KeyOrder order, boolean isDelete, int byteCount) {
+        if (!cells.order.equals(order)) {
+            cells = cells.transferBytes(order);
+        }
+        cells.count = 0;
+        cells.reserveCapacity(rowCount, byteCount);
+        cells.count = rowCount;
+        if (isDelete) {
+            Arrays.fill(cells.deleteFlags, 0, rowCount, (byte) 1);
+        } else {
+            System.arraycopy(ZEROS, 0, cells.deleteFlags, 0, rowCount);
+        }
+        return cells.bytes;
     }
 
     /** Writes a row's values before {@code endOffset}, and returns their start. Backwards, no size is needed in advance. */
@@ -188,36 +293,9 @@ public final class RecordBatch {
         return Encoding.prependVarint(target, offset, RecordWriter.getHeaderSize(endOffset - offset));
     }
 
-    /** Must follow {@link #encodeRows}. */
-    public long getRowid(int row) {
-        return cells.highKeys[row];
-    }
-
     /** Must follow {@link #encodeRows}. The result is valid until the next call. */
     public RecordReader readRecord(int row) throws DatabaseFormatException {
         reader.wrapRecord(cells.bytes, cells.getPayloadOffset(row), cells.getPayloadSize(row));
         return reader;
-    }
-
-    /**
-     * Returns each row's {@code field} and rowid as {@link PackedEntries}, in an array that the next call overwrites, or null
-     * if one is not packable.
-     */
-    long @Nullable [] packEntries(int field) {
-        long[] rowids = cells.highKeys;
-        for (int row = 0, index = field; row < rowCount; row++, index += fieldCount) {
-            int type = types[index];
-            long value = values[index];
-            if (type == SerialTypes.NULL) {
-                value = PackedEntries.NULL_VALUE;
-            } else if (!SerialTypes.isInteger(type) || !PackedEntries.isPackable(value)) {
-                return null;
-            }
-            if (!PackedEntries.isPackable(rowids[row])) {
-                return null;
-            }
-            packedEntries[row] = PackedEntries.packEntry(value, rowids[row], false);
-        }
-        return packedEntries;
     }
 }

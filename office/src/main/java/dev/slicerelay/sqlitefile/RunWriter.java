@@ -23,9 +23,9 @@ final class RunWriter {
     }
 
     /** Requires at least one change. */
-    List<SpillFile.Extent> finishRun() throws IOException {
+    SpilledRun finishRun() throws IOException {
         writeBlock();
-        return extents;
+        return new SpilledRun(space.getFile(), block.order, extents);
     }
 
     private void writeBlock() throws IOException {

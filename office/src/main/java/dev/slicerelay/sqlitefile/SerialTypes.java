@@ -36,6 +36,11 @@ final class SerialTypes {
         return magnitude < 1L << 47 ? INTEGER_48 : INTEGER_64;
     }
 
+    /** Equals {@link #getIntegerType} from 0 to 2^23 - 1, and is short enough for the C1 compiler to inline. */
+    static int getSmallIntegerType(int value) {
+        return value < 2 ? ZERO + value : 1 + ((127 - value) >>> 31) + ((32_767 - value) >>> 31);
+    }
+
     static long readInteger(byte[] bytes, int offset, int type) {
         return type >= ZERO ? type - ZERO : Encoding.readSigned(bytes, offset, FIXED_SIZES[type]);
     }

@@ -59,10 +59,7 @@ public final class SortSpace implements Closeable {
 
     /** Returns an empty block that takes over the cell buffer of the previous result. */
     ChangeBlock createSortBlock(KeyOrder order) {
-        byte[] bytes = sortBlock.bytes;
-        sortBlock = new ChangeBlock(order);
-        sortBlock.bytes = bytes;
-        sortBlock.bounds[0] = bytes.length;
+        sortBlock = sortBlock.transferBytes(order);
         return sortBlock;
     }
 

@@ -39,7 +39,7 @@ class RecordBatchTest {
                 RecordWriter[] writers = fillBatch(batch, fieldCount);
                 long[] rowids = createIntegers(writers.length);
                 batch.encodeRows(rowids, 0);
-                sorter.addRows(batch);
+                sorter.addChanges(batch);
                 for (int row = 0; row < writers.length; row++) {
                     RecordWriter writer = writers[row];
                     writer.finishRecord();

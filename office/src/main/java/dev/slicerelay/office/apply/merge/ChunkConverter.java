@@ -7,104 +7,175 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.sqlitefile.ChangeSorter;
+import dev.slicerelay.sqlitefile.KeySequence;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Converts the rows of one table's chunks to the records that SQL statements would have stored. Not thread-safe. */
+/**
+ * Converts the rows of one table's chunks to the records that SQL statements would have stored. Of a chunk in key order, it decodes
+ * only the key and the indexed columns, and leaves the rest to a {@link ChunkRun}. Not thread-safe.
+ */
 final class ChunkConverter {
+    /** Each run holds a decoded chunk during the merge. */
+    private static final int MAX_RUN_COUNT = 4;
+    /** A smaller chunk starts only the table's first run, which leaves the others to large ones. */
+    private static final int MIN_RUN_ROW_COUNT = 1024;
+
+    private final ValueCodec codec;
+    private final Table table;
     private final TableMerge merge;
-    // Neither list has an encoder for the rowid.
-    private final List<FieldEncoder> rowEncoders = new ArrayList<>();
-    private final List<FieldEncoder> keyEncoders = new ArrayList<>();
+    private final RecordBatch batch;
+    /** The record field of each replicated column. */
+    private final List<Integer> columnFields = new ArrayList<>();
     /** The replicated column that is the rowid, or -1. */
     private final int rowidColumn;
 
-    private final RecordBatch batch;
+    private final RecordEncoder rowEncoder;
+    private final RecordEncoder keyEncoder;
+    private final RecordEncoder deleteEncoder;
+    private final KeySequence keys;
+    /** The run that ends with the table's latest chunk. */
+    private @Nullable ChunkRun openRun;
+
+    private int runCount;
 
     /** {@code batch} is a buffer that instances may share. */
     ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch) {
+        this.codec = codec;
+        this.table = table;
         this.merge = merge;
         this.batch = batch;
         TableLayout layout = merge.getLayout();
         rowidColumn = layout.rowidField() < 0 ? -1 : table.keyColumns().getFirst();
+        List<FieldEncoder> fields = new ArrayList<>();
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
             int field = layout.findRecordField(column.name());
+            columnFields.add(field);
             String type = layout.fields().get(field).type();
-            boolean isExact = index == rowidColumn
-                    ? column.kind() == ValueKind.INTEGER || column.kind() == ValueKind.BOOLEAN
-                    : codec.isExactType(column, type);
-            if (!isExact) {
+            if (!(index == rowidColumn ? isInteger(column) : codec.isExactType(column, type))) {
                 throw new MergeDeclinedException(
                         layout.getName(),
                         "has column " + column.name() + " of type " + type + ", which may alter values");
             }
             if (index != rowidColumn) {
-                rowEncoders.add(new FieldEncoder(codec, column, index, field, type));
-            }
-            int keyPosition = merge.getRows().getKeyFields().indexOf(field);
-            if (keyPosition >= 0) {
-                keyEncoders.add(
-                        new FieldEncoder(codec, column, table.keyColumns().indexOf(index), keyPosition, type));
+                fields.add(new FieldEncoder(codec, column, index, field, type));
             }
         }
+        rowEncoder = new RecordEncoder.Rows(fields, merge, rowidColumn);
+        keyEncoder = createKeyEncoder(false);
+        deleteEncoder = createKeyEncoder(true);
+        keys = new KeySequence(merge.getRows().getOrder());
+    }
+
+    private static boolean isInteger(Column column) {
+        return column.kind() == ValueKind.INTEGER || column.kind() == ValueKind.BOOLEAN;
+    }
+
+    private int getColumnIndex(int field) {
+        return field == TableLayout.ROWID ? rowidColumn : columnFields.indexOf(field);
+    }
+
+    private RecordEncoder createKeyEncoder(boolean isDelete) {
+        RowChanges rows = merge.getRows();
+        return rowidColumn >= 0
+                ? new RecordEncoder.Rowids(isDelete ? 0 : rowidColumn, isDelete)
+                : new RecordEncoder.Entries(
+                        createEncoders(Fields.toArray(rows.getKeyFields()), isDelete), rows.getOrder(), isDelete);
+    }
+
+    /** The chunk of a delete has only the key columns. */
+    private List<FieldEncoder> createEncoders(int[] fields, boolean isDelete) {
+        List<FieldEncoder> encoders = new ArrayList<>();
+        for (int field : fields) {
+            int index = getColumnIndex(field);
+            encoders.add(new FieldEncoder(
+                    codec,
+                    table.columns().get(index),
+                    isDelete ? table.keyColumns().indexOf(index) : index,
+                    encoders.size(),
+                    merge.getLayout().fields().get(columnFields.get(index)).type()));
+        }
+        return encoders;
     }
 
     TableMerge getMerge() {
         return merge;
     }
 
-    void convertRows(Operation operation, RowBlock rows) throws IOException {
+    /** {@code source} must return {@code rows} again, until the table is merged. */
+    void convertRows(Operation operation, RowBlock rows, ChunkRun.ChunkSource source) throws IOException {
         merge.announceRows(operation, rows.getRowCount());
-        if (operation != Operation.DELETE) {
-            putRows(rows);
-        } else if (rowidColumn < 0) {
-            deleteRows(rows);
+        boolean isDelete = operation == Operation.DELETE;
+        for (int position = 0; position < table.keyColumns().size(); position++) {
+            if (rows.getNullRows(isDelete ? position : table.keyColumns().get(position)).length > 0) {
+                throw new MergeDeclinedException(merge.getLayout().getName(), "has a row with NULL in its key");
+            }
+        }
+        RecordEncoder changeEncoder = isDelete ? deleteEncoder : rowEncoder;
+        RecordEncoder chunkKeyEncoder = isDelete ? deleteEncoder : keyEncoder;
+        openRun = findRun(rows, chunkKeyEncoder);
+        if (openRun != null) {
+            openRun.addChunk(source, chunkKeyEncoder, changeEncoder);
         } else {
-            for (long rowid : getRowids(rows, 0)) {
-                merge.getRows().deleteRow(rowid);
+            for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+                changeEncoder.encodeBatch(rows, firstRow, batch);
+                merge.getRows().addChanges(batch, isDelete);
+            }
+        }
+        if (!isDelete) {
+            for (EntryChanges projection : merge.getPreparedProjections()) {
+                addEntries(rows, projection);
             }
         }
     }
 
-    private void putRows(RowBlock rows) throws IOException {
-        TableLayout layout = merge.getLayout();
-        long[] rowids = rowidColumn < 0 ? null : getRowids(rows, rowidColumn);
+    /** Returns the run that {@code rows} continue or start, or null if the sorter must store them. */
+    private @Nullable ChunkRun findRun(RowBlock rows, RecordEncoder encoder) throws IOException {
+        boolean mayStartRun = !merge.getRows().hasHiddenRowid()
+                && runCount < (rows.getRowCount() < MIN_RUN_ROW_COUNT ? 1 : MAX_RUN_COUNT);
+        ChunkRun run = openRun;
+        if (run == null && !mayStartRun) {
+            return null;
+        }
         for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
-            fillBatch(rows, firstRow, layout.fields().size(), rowEncoders);
-            merge.getLocalFields().setDefaults(batch);
-            if (rowids != null) {
-                batch.setNulls(layout.rowidField());
+            encoder.encodeBatch(rows, firstRow, batch);
+            boolean continuesKeys = keys.precedesBatch(batch);
+            if (!keys.appendBatch(batch) || (!continuesKeys && firstRow > 0)) {
+                return null;
             }
-            batch.encodeRows(rowids, firstRow);
-            merge.putRows(batch);
+            run = continuesKeys ? run : null;
         }
+        if (run == null && mayStartRun) {
+            run = new ChunkRun();
+            runCount++;
+            merge.getRows().addRun(run);
+        }
+        return run;
     }
 
-    private void deleteRows(RowBlock keys) throws IOException {
-        for (int firstRow = 0; firstRow < keys.getRowCount(); firstRow += batch.getRowCount()) {
-            fillBatch(keys, firstRow, keyEncoders.size(), keyEncoders);
-            batch.encodeRows(null, 0);
-            for (int row = 0; row < batch.getRowCount(); row++) {
-                merge.getRows().deleteRow(batch.readRecord(row));
-            }
+    private void addEntries(RowBlock rows, EntryChanges projection) throws IOException {
+        int[] fields = projection.getFields();
+        ChangeSorter sorter = projection.getSorter();
+        int index = getColumnIndex(fields[0]);
+        if (fields.length == 2
+                && fields[1] == TableLayout.ROWID
+                && isInteger(table.columns().get(index))
+                && sorter.tryAddIntegerEntries(
+                        rows.getValues(index),
+                        rows.getNullRows(index),
+                        rows.getValues(rowidColumn),
+                        rows.getRowCount())) {
+            return;
         }
-    }
-
-    private void fillBatch(RowBlock rows, int firstRow, int fieldCount, List<FieldEncoder> encoders)
-            throws IOException {
-        batch.startBatch(fieldCount, rows.getRowCount() - firstRow, rows.getArray());
-        for (FieldEncoder encoder : encoders) {
-            encoder.encodeValues(rows, firstRow, batch);
+        RecordEncoder encoder = new RecordEncoder.Entries(createEncoders(fields, false), sorter.getOrder(), false);
+        for (int firstRow = 0; firstRow < rows.getRowCount(); firstRow += batch.getRowCount()) {
+            encoder.encodeBatch(rows, firstRow, batch);
+            sorter.addChanges(batch);
         }
-    }
-
-    private long[] getRowids(RowBlock rows, int index) {
-        if (rows.hasNulls(index)) {
-            throw new MergeDeclinedException(merge.getLayout().getName(), "has a row with NULL in its key");
-        }
-        return rows.getValues(index);
     }
 }

@@ -4,11 +4,13 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Operation;
@@ -45,17 +47,19 @@ final class DeliveryMerge {
         validator = new ReferenceValidator(dialect.getSession(), catalog, schema);
     }
 
-    /** Decodes, converts and sorts the rows. It needs no lock. */
+    /** Sorts the index entries, and the rows that are not in key order. It needs no lock. */
     void prepareChunks(Iterable<Message.Chunk> chunks, ExceptionOverlap exceptions) throws IOException, SQLException {
-        List<long[]> columnBuffers = new ArrayList<>();
+        ChunkBuffers buffers = new ChunkBuffers();
+        int chunkCount = 0;
         for (Message.Chunk chunk : chunks) {
+            int index = chunkCount++;
             if (chunk.rowCount() == 0) {
                 continue;
             }
             if (RowStub.findImage(chunk) != null) {
                 throw new MergeDeclinedException(getTableName(chunk.table()), "has a row that must be parked");
             }
-            RowBlock rows = ChunkCodec.decodeChunk(schema, chunk, columnBuffers);
+            RowBlock rows = ChunkCodec.openChunk(schema, chunk, buffers);
             if (exceptions.overlapsChunk(chunk, rows)) {
                 throw new MergeDeclinedException(
                         getTableName(chunk.table()), "has a change that involves a parked, held or retained row");
@@ -63,7 +67,10 @@ final class DeliveryMerge {
             if (chunk.operation() != Operation.DELETE) {
                 dialect.getRowStatements().inspectMergedRows(schema.getTable(chunk.table()), RowBatch.fromBlock(rows));
             }
-            getConverter(chunk.table()).convertRows(chunk.operation(), rows);
+            ChunkRun.ChunkSource source = chunks instanceof StoredChunks stored
+                    ? target -> ChunkCodec.openChunk(schema, stored.readChunk(index), target)
+                    : target -> ChunkCodec.openChunk(schema, chunk, target);
+            getConverter(chunk.table()).convertRows(chunk.operation(), rows, source);
         }
         for (ChunkConverter converter : converters.values()) {
             converter.getMerge().sortChanges();

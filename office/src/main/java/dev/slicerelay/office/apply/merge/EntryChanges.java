@@ -2,7 +2,6 @@ package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.sqlitefile.ChangeSorter;
 import dev.slicerelay.sqlitefile.KeyOrder;
-import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
@@ -35,6 +34,11 @@ final class EntryChanges {
         sorter = new ChangeSorter(space, order);
     }
 
+    /** The caller must not modify the result. */
+    int[] getFields() {
+        return fields;
+    }
+
     ChangeSorter getSorter() {
         return sorter;
     }
@@ -50,15 +54,6 @@ final class EntryChanges {
         if (filter != Filter.REMOVED) {
             recordChange(rowid, row, false);
         }
-    }
-
-    /** Adds the entries of all rows of {@code batch}, or returns false if that needs their records. */
-    boolean tryAddEntries(RecordBatch batch) throws IOException {
-        return filter != Filter.REMOVED
-                && fields.length == 2
-                && fields[0] != TableLayout.ROWID
-                && fields[1] == TableLayout.ROWID
-                && sorter.tryAddIntegerEntries(batch, fields[0]);
     }
 
     void removeEntry(long rowid, RecordReader row) throws IOException {

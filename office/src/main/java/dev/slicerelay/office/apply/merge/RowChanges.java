@@ -9,6 +9,7 @@ import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import dev.slicerelay.sqlitefile.SortSpace;
+import dev.slicerelay.sqlitefile.SortedRun;
 import dev.slicerelay.sqlitefile.TreeCursor;
 import java.io.IOException;
 import java.util.List;
@@ -56,9 +57,13 @@ final class RowChanges {
                         : unique.order());
     }
 
-    /** Returns the fields of the key, in the order that {@link #deleteRow(RecordReader)} expects. */
+    /** Returns the fields of the key, in the order that a delete has them. */
     List<Integer> getKeyFields() {
         return keyTree.getUniqueFields();
+    }
+
+    KeyOrder getOrder() {
+        return sorter.getOrder();
     }
 
     boolean hasHiddenRowid() {
@@ -82,16 +87,20 @@ final class RowChanges {
         }
     }
 
-    /** Adds all rows of {@code batch} if the key is the rowid, and otherwise returns false. */
-    boolean tryPutRows(RecordBatch batch) throws IOException {
-        if (isKeyRowid) {
-            sorter.addRows(batch);
+    /** Adds encoded rows, or the keys of deleted ones. */
+    void addChanges(RecordBatch batch, boolean isDelete) throws IOException {
+        if (isDelete || !hasHiddenRowid) {
+            sorter.addChanges(batch);
+            return;
         }
-        return isKeyRowid;
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            putRow(0, batch.readRecord(row));
+        }
     }
 
-    void deleteRow(long rowid) throws IOException {
-        sorter.addRowDelete(rowid);
+    /** Requires a table without a hidden rowid. */
+    void addRun(SortedRun run) throws IOException {
+        sorter.addRun(run);
     }
 
     void deleteRow(RecordReader key) throws IOException {

@@ -153,32 +153,18 @@ final class TableMerge implements ChangeListener {
         }
     }
 
-    /** Equivalent to {@link #putRow} for each row. It parses no record if the key and all prepared entries are integers. */
-    void putRows(RecordBatch batch) throws IOException {
+    /** Declines the merge if a row of {@code batch} has NULL in a supplied field that refuses it. */
+    void requireValues(RecordBatch batch) {
         for (int field : notNullFields) {
             if (batch.hasNulls(field)) {
                 throw createNullFailure(field);
             }
         }
-        boolean hasAddedRows = rows.tryPutRows(batch);
-        EntryChanges[] remainingProjections = {};
-        for (EntryChanges projection : preparedProjections) {
-            if (!projection.tryAddEntries(batch)) {
-                remainingProjections = appendProjection(remainingProjections, projection);
-            }
-        }
-        if (hasAddedRows && remainingProjections.length == 0) {
-            return;
-        }
-        for (int index = 0; index < batch.getRowCount(); index++) {
-            RecordReader row = batch.readRecord(index);
-            if (!hasAddedRows) {
-                rows.putRow(batch.getRowid(index), row);
-            }
-            for (EntryChanges projection : remainingProjections) {
-                projection.addEntry(batch.getRowid(index), row);
-            }
-        }
+    }
+
+    /** Returns the projections to which the caller must add each row that it puts into {@link #getRows}. */
+    EntryChanges[] getPreparedProjections() {
+        return preparedProjections;
     }
 
     private MergeDeclinedException createNullFailure(int field) {

@@ -11,6 +11,7 @@ import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.RecordReader;
 import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public final class FieldEncoder {
     private final SqliteAffinity affinity;
     private final int index;
     private final int field;
+    /** The exact divisor of a decimal column with NUMERIC affinity, or NaN. */
+    private final double divisor;
 
     /** Encodes the column at {@code index} of a chunk as {@code field}, whose type must be {@link ValueCodec#isExactType exact}. */
     public FieldEncoder(ValueCodec codec, Column column, int index, int field, String localType) {
@@ -33,27 +36,46 @@ public final class FieldEncoder {
         this.index = index;
         this.field = field;
         affinity = SqliteAffinity.fromType(localType);
+        divisor = column.kind() == ValueKind.DECIMAL && affinity == SqliteAffinity.NUMERIC
+                ? SqliteValueCodec.findExactPower(column.scale())
+                : Double.NaN;
     }
 
     /** Sets the field in each row of {@code batch}, which holds those of {@code rows} from {@code firstRow} on. */
     public void encodeValues(RowBlock rows, int firstRow, RecordBatch batch) throws IOException {
         long[] values = rows.getValues(index);
         boolean hasSkippedNumbers = false;
+        // A long is a surrogate or a decimal NaN only if it is negative.
+        boolean mayHaveRareValues = true;
         switch (column.kind()) {
-            case INTEGER, BOOLEAN -> batch.setIntegers(field, values, firstRow);
+            case INTEGER, BOOLEAN -> mayHaveRareValues = batch.setIntegers(field, values, firstRow);
             case NUMERIC, PADDED_TEXT, TEXT, BYTES ->
                 batch.setByteStrings(field, values, firstRow, column.kind() != ValueKind.BYTES);
-            case REAL, DOUBLE, DECIMAL, AMOUNT -> hasSkippedNumbers = !encodeNumbers(rows, firstRow, batch);
+            case REAL, DOUBLE, DECIMAL, AMOUNT -> {
+                mayHaveRareValues = Double.isNaN(divisor) || batch.setQuotients(field, values, firstRow, divisor);
+                hasSkippedNumbers = mayHaveRareValues && !encodeNumbers(rows, firstRow, batch);
+            }
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
-                for (int row = 0; row < batch.getRowCount(); row++) {
+                SqliteTemporalText text = codec.getTemporalText();
+                mayHaveRareValues = !text.tryFormatValues(column.kind(), values, firstRow, batch, field);
+                for (int row = 0; mayHaveRareValues && row < batch.getRowCount(); row++) {
                     if (!Surrogates.matchesForm(values[firstRow + row])) {
-                        batch.setText(row, field, codec.formatTemporal(column, values[firstRow + row]));
+                        batch.setText(row, field, text.formatValue(column, values[firstRow + row]));
                     }
                 }
             }
         }
-        if (hasSkippedNumbers || rows.hasNulls(index) || hasSurrogate(rows, firstRow, batch.getRowCount())) {
+        if (hasSkippedNumbers || (mayHaveRareValues && hasSurrogate(rows, firstRow, batch.getRowCount()))) {
             correctRareValues(rows, firstRow, batch, hasSkippedNumbers);
+        }
+        setNulls(rows.getNullRows(index), firstRow, batch);
+    }
+
+    private void setNulls(int[] nullRows, int firstRow, RecordBatch batch) {
+        int found = Arrays.binarySearch(nullRows, firstRow);
+        int endRow = firstRow + batch.getRowCount();
+        for (int next = found < 0 ? ~found : found; next < nullRows.length && nullRows[next] < endRow; next++) {
+            batch.setNull(nullRows[next] - firstRow, field);
         }
     }
 
@@ -66,7 +88,7 @@ public final class FieldEncoder {
             double number = convertNumber(rows, values[firstRow + row]);
             if (Double.isNaN(number)) {
                 isComplete = false;
-            } else if (prefersInteger && isStoredAsInteger(number)) {
+            } else if (prefersInteger && RecordBatch.isStoredAsInteger(number)) {
                 batch.setInteger(row, field, (long) number);
             } else {
                 batch.setReal(row, field, number);
@@ -99,14 +121,15 @@ public final class FieldEncoder {
         return row < endRow;
     }
 
-    /** Sets the NULLs, and the values that need {@link ValueCodec#encodeValue} itself. */
+    /** Sets the values that need {@link ValueCodec#encodeValue} itself. */
     private void correctRareValues(RowBlock rows, int firstRow, RecordBatch batch, boolean hasSkippedNumbers)
             throws IOException {
         for (int row = 0; row < batch.getRowCount(); row++) {
             rows.moveTo(firstRow + row);
             if (rows.isNull(index)) {
-                batch.setNull(row, field);
-            } else if (hasSurrogate(rows, firstRow + row, 1)
+                continue;
+            }
+            if (hasSurrogate(rows, firstRow + row, 1)
                     || (hasSkippedNumbers && Double.isNaN(convertNumber(rows, rows.getLong(index))))) {
                 batch.setField(
                         row,
@@ -134,7 +157,8 @@ public final class FieldEncoder {
         switch (value) {
             case null -> output.appendNull();
             case Double number
-            when affinity != SqliteAffinity.NUMERIC || !isStoredAsInteger(number) -> output.appendReal(number);
+            when affinity != SqliteAffinity.NUMERIC || !RecordBatch.isStoredAsInteger(number) ->
+                output.appendReal(number);
             case Number number -> output.appendInteger(number.longValue());
             case byte[] bytes -> output.appendBlob(bytes, 0, bytes.length);
             default -> {
@@ -142,11 +166,5 @@ public final class FieldEncoder {
                 output.appendText(text, 0, text.length);
             }
         }
-    }
-
-    /** Returns whether NUMERIC affinity converts {@code number}. */
-    private static boolean isStoredAsInteger(double number) {
-        long integer = (long) number;
-        return (double) integer == number && integer != Long.MIN_VALUE && integer != Long.MAX_VALUE;
     }
 }

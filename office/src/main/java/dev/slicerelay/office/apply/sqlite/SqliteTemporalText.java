@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.sqlitefile.RecordBatch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 
@@ -22,54 +26,110 @@ final class SqliteTemporalText {
     private static final int DATE_LENGTH = "2000-01-01".length();
     private static final int CACHED_DATE_COUNT = 4096;
 
-    private final byte[] dateText = new byte[DATE_LENGTH];
-    private final byte[] timestampText = "2000-01-01T00:00:00.000000".getBytes(US_ASCII);
-    private final byte[] zonedText = "2000-01-01T00:00:00.000000Z".getBytes(US_ASCII);
-    /** A direct-mapped cache. Days count from 1, so that 0 marks an empty slot. */
-    private final int[] cachedDays = new int[CACHED_DATE_COUNT];
+    private static final int TIMESTAMP_LENGTH = "2000-01-01T00:00:00.000000".length();
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** The two characters of each number below 100, with the first in the lower byte. */
+    private static final long[] DIGIT_PAIRS = new long[100];
 
-    private final byte[] cachedDates = new byte[CACHED_DATE_COUNT * DATE_LENGTH];
+    static {
+        for (int number = 0; number < DIGIT_PAIRS.length; number++) {
+            DIGIT_PAIRS[number] = ('0' + number / 10L) | ('0' + number % 10L) << Byte.SIZE;
+        }
+    }
+
+    private final byte[] dateText = new byte[DATE_LENGTH];
+    private final byte[] timestampText = new byte[TIMESTAMP_LENGTH];
+    private final byte[] zonedText = new byte[TIMESTAMP_LENGTH + 1];
+    /**
+     * A direct-mapped cache of pairs: a date's first eight characters, and its number above its last two. Days count from 1, so
+     * that 0 marks an empty slot.
+     */
+    private final long[] cachedDates = new long[2 * CACHED_DATE_COUNT];
 
     /** Returns ASCII text in an array that the next call may overwrite. */
     byte[] formatValue(Column column, long value) {
-        ValueKind kind = column.kind();
-        long day = kind == ValueKind.DATE ? value : Math.floorDiv(value, MICROS_PER_DAY);
-        if (kind == ValueKind.TIME || day < MIN_DAY || day > MAX_DAY) {
-            return PostgresText.formatLong(column, value).getBytes(US_ASCII);
-        }
-        byte[] text = kind == ValueKind.DATE ? dateText : kind == ValueKind.TIMESTAMP ? timestampText : zonedText;
-        System.arraycopy(cachedDates, findDateOffset(day), text, 0, DATE_LENGTH);
-        if (kind != ValueKind.DATE) {
-            writeTimeOfDay(text, value - day * MICROS_PER_DAY);
-        }
-        return text;
+        byte[] text = getBuffer(column.kind());
+        return column.kind() != ValueKind.TIME && tryWriteText(value, text, 0, text.length)
+                ? text
+                : PostgresText.formatLong(column, value).getBytes(US_ASCII);
     }
 
-    private int findDateOffset(long day) {
-        int dayNumber = (int) (day - MIN_DAY) + 1;
-        int slot = dayNumber & (CACHED_DATE_COUNT - 1);
-        if (cachedDays[slot] != dayNumber) {
-            cachedDays[slot] = dayNumber;
-            byte[] date = LocalDate.ofEpochDay(day + EPOCH_DAY).toString().getBytes(US_ASCII);
-            System.arraycopy(date, 0, cachedDates, slot * DATE_LENGTH, DATE_LENGTH);
+    /** Sets {@code field} of all rows to {@code values} from {@code fromIndex} on. Returns false if one keeps PostgreSQL's form. */
+    boolean tryFormatValues(ValueKind kind, long[] values, int fromIndex, RecordBatch batch, int field) {
+        if (kind == ValueKind.TIME) {
+            return false;
         }
-        return slot * DATE_LENGTH;
+        int length = getBuffer(kind).length;
+        int offset = batch.reserveTexts(field, length);
+        byte[] text = batch.getTextBytes();
+        for (int index = fromIndex, endIndex = index + batch.getRowCount();
+                index < endIndex;
+                index++, offset += length) {
+            if (!tryWriteText(values[index], text, offset, length)) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    /** Each division is a multiplication that is exact in its range. The C1 compiler, which offices use, would not do that. */
-    private static void writeTimeOfDay(byte[] text, long micros) {
-        int seconds = (int) (((micros >>> 6) * 2_251_799_814L) >>> 45);
-        int minutes = divideBy60(seconds);
-        int hours = divideBy60(minutes);
-        writeTwoDigits(text, 11, hours);
-        writeTwoDigits(text, 14, minutes - hours * 60);
-        writeTwoDigits(text, 17, seconds - minutes * 60);
-        int sixDigits = (int) (micros - (long) seconds * MICROS_PER_SECOND);
-        int fourDigits = divideBy100(sixDigits);
-        int twoDigits = divideBy100(fourDigits);
-        writeTwoDigits(text, 20, twoDigits);
-        writeTwoDigits(text, 22, fourDigits - twoDigits * 100);
-        writeTwoDigits(text, 24, sixDigits - fourDigits * 100);
+    private byte[] getBuffer(ValueKind kind) {
+        return kind == ValueKind.DATE ? dateText : kind == ValueKind.TIMESTAMP ? timestampText : zonedText;
+    }
+
+    /** {@code length} implies the type. Most divisions are multiplications that are exact in their range, which C1 would not use. */
+    private boolean tryWriteText(long value, byte[] text, int offset, int length) {
+        long unitsPerDay = length == DATE_LENGTH ? 1 : MICROS_PER_DAY;
+        if (value < MIN_DAY * unitsPerDay || value >= (MAX_DAY + 1) * unitsPerDay) {
+            return false;
+        }
+        long units = value - (MIN_DAY - 1) * unitsPerDay;
+        long dayNumber = length == DATE_LENGTH ? units : units / MICROS_PER_DAY;
+        int slot = 2 * ((int) dayNumber & (CACHED_DATE_COUNT - 1));
+        if (cachedDates[slot + 1] >>> 16 != dayNumber) {
+            cacheDate(slot, dayNumber);
+        }
+        long yearAndMonth = cachedDates[slot];
+        long dayOfMonth = cachedDates[slot + 1] & 0xFFFF;
+        LONG_VIEW.set(text, offset, yearAndMonth);
+        long lastWord = yearAndMonth >>> 16 | dayOfMonth << 48;
+        if (length > DATE_LENGTH) {
+            long micros = units - dayNumber * MICROS_PER_DAY;
+            int seconds = (int) (((micros >>> 6) * 2_251_799_814L) >>> 45);
+            int minutes = divideBy60(seconds);
+            int hours = divideBy60(minutes);
+            LONG_VIEW.set(
+                    text,
+                    offset + 8,
+                    dayOfMonth
+                            | (long) 'T' << 16
+                            | DIGIT_PAIRS[hours] << 24
+                            | (long) ':' << 40
+                            | DIGIT_PAIRS[minutes - hours * 60] << 48);
+            LONG_VIEW.set(text, offset + 16, ':' | DIGIT_PAIRS[seconds - minutes * 60] << 8);
+            int sixDigits = (int) (micros - (long) seconds * MICROS_PER_SECOND);
+            int fourDigits = divideBy100(sixDigits);
+            int twoDigits = divideBy100(fourDigits);
+            long fraction = '.'
+                    | DIGIT_PAIRS[twoDigits] << 8
+                    | DIGIT_PAIRS[fourDigits - twoDigits * 100] << 24
+                    | DIGIT_PAIRS[sixDigits - fourDigits * 100] << 40;
+            lastWord = length == TIMESTAMP_LENGTH
+                    ? (text[offset + 18] & 255) | fraction << 8
+                    : fraction | (long) 'Z' << 56;
+        }
+        LONG_VIEW.set(text, offset + length - Long.BYTES, lastWord);
+        return true;
+    }
+
+    private void cacheDate(int slot, long dayNumber) {
+        LocalDate date = LocalDate.ofEpochDay(dayNumber - 1 + MIN_DAY + EPOCH_DAY);
+        cachedDates[slot] = DIGIT_PAIRS[date.getYear() / 100]
+                | DIGIT_PAIRS[date.getYear() % 100] << 16
+                | (long) '-' << 32
+                | DIGIT_PAIRS[date.getMonthValue()] << 40
+                | (long) '-' << 56;
+        cachedDates[slot + 1] = DIGIT_PAIRS[date.getDayOfMonth()] | dayNumber << 16;
     }
 
     private static int divideBy60(int value) {
@@ -78,12 +138,5 @@ final class SqliteTemporalText {
 
     private static int divideBy100(int value) {
         return (int) ((value * 1_374_389_535L) >>> 37);
-    }
-
-    private static void writeTwoDigits(byte[] text, int offset, int value) {
-        // Equals value / 10 below 100.
-        int tens = (value * 103) >>> 10;
-        text[offset] = (byte) ('0' + tens);
-        text[offset + 1] = (byte) ('0' + value - tens * 10);
     }
 }

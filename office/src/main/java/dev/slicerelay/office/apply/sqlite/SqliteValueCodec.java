@@ -73,9 +73,8 @@ final class SqliteValueCodec extends ValueCodec {
                 };
     }
 
-    /** Returns ASCII text in an array that the next call may overwrite. */
-    byte[] formatTemporal(Column column, long value) {
-        return temporalText.formatValue(column, value);
+    SqliteTemporalText getTemporalText() {
+        return temporalText;
     }
 
     @Override
@@ -122,6 +121,11 @@ final class SqliteValueCodec extends ValueCodec {
         return hasExactPower(scale)
                 ? unscaled / POWERS_OF_TEN[scale]
                 : BigDecimal.valueOf(unscaled, scale).doubleValue();
+    }
+
+    /** Returns 10 to the power of {@code scale}, or NaN if a double does not hold that exactly. */
+    static double findExactPower(int scale) {
+        return hasExactPower(scale) ? POWERS_OF_TEN[scale] : Double.NaN;
     }
 
     private static boolean hasExactPower(int scale) {
