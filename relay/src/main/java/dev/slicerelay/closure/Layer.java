@@ -242,6 +242,8 @@ final class Layer extends GraphNode implements AutoCloseable {
      */
     void updateSets(SetChanges group, @Nullable RowGains gainedSets, int start, int end, Worker worker) {
         int[] rows = group.rows();
+        // A layer that will replace another takes over its equal sets, which saves their memory and their comparison.
+        boolean isPublished = setsByRow.equals(table.rows.sliceSets);
         prefetchSets(worker.prefetcher().startAt(rows, start, end));
         table.index.prefetchAddresses(worker.prefetcher().startAt(rows, start, end));
         if (gainedSets == null) {
@@ -258,7 +260,8 @@ final class Layer extends GraphNode implements AutoCloseable {
                 worker.union().addSet(oldSet);
                 gainedSets.addSets(index, worker.union());
             }
-            int newSet = worker.union().finishUnion(oldSet);
+            int newSet = worker.union()
+                    .finishUnion(oldSet != OfficeSets.EMPTY || isPublished ? oldSet : table.rows.getSet(rows[index]));
             if (newSet != oldSet) {
                 setsByRow.setInt(rows[index], newSet);
             }
