@@ -435,11 +435,6 @@ public final class Mirror implements Slices, AutoCloseable {
     }
 
     @Override
-    public byte[] readKey(int table, int row) {
-        return getCommittedTable(table).index.readKey(row);
-    }
-
-    @Override
     public int getRowLimit(int table) {
         return getCommittedTable(table).getRowLimit();
     }

@@ -63,9 +63,6 @@ public interface Slices {
     /** Returns the id of {@code key}, whose row may be absent, or {@link #NOT_FOUND}. */
     int findRow(int table, byte[] key);
 
-    /** Returns the key of a row id, whose row may be absent. */
-    byte[] readKey(int table, int row);
-
     long getAddress(int table, int row);
 
     /** Returns the set of offices for which the row is selected or referenced. */

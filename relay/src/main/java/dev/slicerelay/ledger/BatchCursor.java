@@ -18,7 +18,7 @@ final class BatchCursor implements Comparable<BatchCursor> {
         entries = new ChangeCursor(batch.getChanges(), slot);
     }
 
-    long getHorizon() {
+    private long getHorizon() {
         return batch.getPosition().horizon();
     }
 

@@ -17,10 +17,10 @@ final class BatchMerger {
     private final PriorityQueue<BatchCursor> cursors = new PriorityQueue<>();
     private final NetChangeConsumer consumer;
 
-    /** Receives a row's last entry, its versions, which may be equal, and the horizons of the batches that name them. */
+    /** Receives a row's last entry and its versions, which may be equal. */
     @FunctionalInterface
     interface NetChangeConsumer {
-        void accept(ChangeCursor last, long oldAddress, long firstHorizon, long newAddress, long lastHorizon);
+        void accept(ChangeCursor last, long oldAddress, long newAddress);
     }
 
     private BatchMerger(NetChangeConsumer consumer) {
@@ -45,7 +45,6 @@ final class BatchMerger {
             return;
         }
         long oldAddress = cursor.entries.getOldAddress();
-        long firstHorizon = cursor.getHorizon();
         while (getNextPackedRow() == packedRow) {
             cursor.deselectEntry();
             advanceCursor(cursor);
@@ -58,7 +57,7 @@ final class BatchMerger {
                 && (newAddress == ABSENT ? oldAddress != ABSENT : oldAddress == last.getOldAddress());
         if (!staysSelected) {
             cursor.deselectEntry();
-            consumer.accept(last, oldAddress, firstHorizon, newAddress, cursor.getHorizon());
+            consumer.accept(last, oldAddress, newAddress);
         }
         advanceCursor(cursor);
     }

@@ -435,8 +435,7 @@ public final class Ledger {
                     new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
                 if (changes.isMergeable()) {
                     builder.retainImages(pin);
-                    new RecentCatchUp(view, tableIndexes, layoutHorizons, skippedTables, builder)
-                            .writeDifference(changes);
+                    changes.writeDifference(tableIndexes, skippedTables, builder);
                     return true;
                 }
             }

@@ -1,7 +1,9 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** The batches after an office's cursor, pinned until closed. */
@@ -77,13 +79,18 @@ public final class RecentChanges implements AutoCloseable {
         return slot;
     }
 
-    /** Visits the net change of each row. */
-    void scanNetChanges(BatchMerger.NetChangeConsumer consumer) {
+    /** Writes the net change of all but {@code skippedTables}, from batches that may precede a change of the schema. */
+    void writeDifference(TableIndexes tableIndexes, BitSet skippedTables, PlanBuilder builder) {
         BatchMerger.mergeBatches(
                 batches.stream()
                         .map(batch -> new BatchCursor(batch, slot, List.of()))
                         .toList(),
-                consumer);
+                (last, oldAddress, newAddress) -> {
+                    int table = tableIndexes.findIndex(last.getTableId());
+                    if (table != Slices.NOT_FOUND && !skippedTables.get(table)) {
+                        builder.changeRow(table, last.getRow(), oldAddress, newAddress);
+                    }
+                });
     }
 
     /** Writes the net change, as selections from {@code sharedRows} where that pays. */
@@ -99,7 +106,7 @@ public final class RecentChanges implements AutoCloseable {
         }
         BatchMerger.mergeBatches(
                 cursors,
-                (last, oldAddress, _, newAddress, _) ->
+                (last, oldAddress, newAddress) ->
                         builder.changeRow(last.getTable(), last.getRow(), oldAddress, newAddress));
     }
 

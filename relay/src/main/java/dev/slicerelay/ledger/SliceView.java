@@ -258,11 +258,6 @@ public final class SliceView implements AutoCloseable {
                 : RowImages.ABSENT;
     }
 
-    /** Returns the key of a row that exists at a pinned horizon. */
-    byte[] readKey(int table, int row) {
-        return readStore(() -> slices.readKey(table, row));
-    }
-
     @Override
     public void close() {
         pin.close();
