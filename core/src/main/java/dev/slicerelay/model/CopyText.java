@@ -3,9 +3,7 @@ package dev.slicerelay.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +33,7 @@ public final class CopyText {
 
     /** Returns a converter for all columns of the table at index {@code table}. */
     public static CopyText forRows(Schema schema, int table) {
-        Set<Integer> compared = new HashSet<>(schema.getTable(table).keyColumns());
-        for (ForeignKey key : schema.foreignKeys()) {
-            if (key.childTable() == table) {
-                compared.addAll(key.childColumns());
-            }
-            if (key.parentTable() == table) {
-                compared.addAll(key.parentColumns());
-            }
-        }
-        return new CopyText(schema.getTable(table).columns(), compared::contains);
+        return new CopyText(schema.getTable(table).columns(), schema.listComparedColumns(table)::contains);
     }
 
     /** Returns a converter for the key columns of {@code table}, in key order. */

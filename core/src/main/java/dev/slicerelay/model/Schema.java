@@ -1,6 +1,8 @@
 package dev.slicerelay.model;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +20,20 @@ public record Schema(long catalogId, List<Table> tables, List<ForeignKey> foreig
 
     public Table getTable(int table) {
         return tables.get(table);
+    }
+
+    /** Returns the columns of {@code table} that are in its key, or at either end of a foreign key. */
+    public Set<Integer> listComparedColumns(int table) {
+        Set<Integer> compared = new HashSet<>(getTable(table).keyColumns());
+        for (ForeignKey key : foreignKeys) {
+            if (key.childTable() == table) {
+                compared.addAll(key.childColumns());
+            }
+            if (key.parentTable() == table) {
+                compared.addAll(key.parentColumns());
+            }
+        }
+        return compared;
     }
 
     /** Returns the index of the table that a user named, or throws {@link ConfigurationException}. */

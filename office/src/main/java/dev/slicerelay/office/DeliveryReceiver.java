@@ -150,10 +150,14 @@ final class DeliveryReceiver {
     /** A delivery that mostly deletes is the shorter job, and revokes rows, so it takes a turn only if one is free. */
     private Runnable wrapInTurn(long rowCount, BooleanSupplier isCancelled, Runnable delivery) {
         MachineQueue queue = environment.queue();
-        if (queue == null || rowCount < MIN_QUEUED_ROW_COUNT) {
+        Schema stored = database.getSchema();
+        // A migration may rewrite or index a table, and every office of a machine gets it at once.
+        boolean isMigration =
+                stored != null && !stored.equals(requireNonNull(transfer).schema());
+        if (queue == null || (rowCount < MIN_QUEUED_ROW_COUNT && !isMigration)) {
             return delivery;
         }
-        boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
+        boolean mostlyDeletes = !isMigration && spool.getDeletedRowCount() > spool.getRowCount() / 2;
         return () -> queue.runInTurn(() -> mostlyDeletes || isCancelled.getAsBoolean(), delivery);
     }
 

@@ -70,20 +70,15 @@ final class DefinitionChangeTest {
     }
 
     @Test
-    void officesStayWithTheirRelaysThroughSwitchAndRebuild() {
+    void officesKeepTheirSessionsThroughDefinitionChanges() {
         fixture.startClusterWithApprovedRegion(2);
         List<Integer> logLengths = fixture.getOffices().stream()
                 .map(office -> office.readLog().length())
                 .toList();
-        fixture.applyChanges(
-                "ALTER TABLE price ADD note text", "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region");
+        fixture.applyChanges("ALTER TABLE price ADD note text", "CREATE INDEX ON price (note)");
         for (int index = 0; index < logLengths.size(); index++) {
             String log = fixture.getOffices().get(index).readLog().substring(logLengths.get(index));
-            assertThat(Pattern.compile("(?s)Relay (\\S+) ended the session.*?(?:connected to|Moving from) relay (\\S+)")
-                            .matcher(log)
-                            .results())
-                    .hasSizeGreaterThanOrEqualTo(2)
-                    .allSatisfy(match -> assertThat(match.group(2)).isEqualTo(match.group(1)));
+            assertThat(log).doesNotContain("the session");
         }
     }
 

@@ -12,6 +12,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -59,8 +60,9 @@ final class ForeignKeyBinder {
                 tables.get(key.parentTable()).requireChecks(Operation.UPDATE, Operation.DELETE);
             }
         }
+        Set<LocalForeignKey> boundKeys = new HashSet<>(replicatedKeys);
         for (LocalForeignKey key : catalog.getForeignKeys()) {
-            if (!replicatedKeys.contains(key)) {
+            if (!boundKeys.contains(key)) {
                 bindLocalKey(key);
             }
         }
@@ -78,10 +80,10 @@ final class ForeignKeyBinder {
                 .map(column -> key.childColumns().get(key.parentColumns().indexOf(column)))
                 .toList();
         List<LocalForeignKey> declared = catalog
-                .getForeignKeysTo(parent.getLocal().name())
+                .getForeignKeysFrom(child.getLocal().name())
                 .stream()
                 .filter(local -> key.enforced()
-                        && catalog.isSameTable(local.child(), child.getLocal().name())
+                        && catalog.isSameTable(local.parent(), parent.getLocal().name())
                         && pairColumns(
                                         child.findColumns(local.childColumns()),
                                         parent.findColumns(local.parentColumns()))

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables and foreign keys of an office database at one moment, local ones included. */
@@ -22,6 +24,8 @@ public final class LocalCatalog {
     private final Comparator<TableName> tableOrder;
     private final Map<TableName, LocalTable> tables;
     private final Map<MemberName, LocalForeignKey> foreignKeys = new LinkedHashMap<>();
+    private final Map<TableName, List<LocalForeignKey>> keysByChild;
+    private final Map<TableName, List<LocalForeignKey>> keysByParent;
 
     /**
      * A foreign key that the office database declares.
@@ -76,6 +80,19 @@ public final class LocalCatalog {
         session.scanRows(SqlText.loadResource(directory + "/columns"), this::addColumn);
         session.scanRows(SqlText.loadResource(directory + "/indexes"), this::addIndexColumn);
         session.scanRows(SqlText.loadResource(directory + "/foreign-keys"), this::addForeignKeyColumn);
+        keysByChild = groupForeignKeys(LocalForeignKey::child);
+        keysByParent = groupForeignKeys(LocalForeignKey::parent);
+    }
+
+    private Map<TableName, List<LocalForeignKey>> groupForeignKeys(Function<LocalForeignKey, TableName> tableOf) {
+        return foreignKeys.values().stream()
+                .collect(Collectors.groupingBy(
+                        tableOf, () -> new TreeMap<>(tableOrder), Collectors.toUnmodifiableList()));
+    }
+
+    /** Returns an order in which two names are equal if they denote the same table. */
+    public Comparator<TableName> getTableOrder() {
+        return tableOrder;
     }
 
     @Nullable
@@ -92,15 +109,11 @@ public final class LocalCatalog {
     }
 
     public List<LocalForeignKey> getForeignKeysFrom(TableName child) {
-        return foreignKeys.values().stream()
-                .filter(key -> isSameTable(key.child(), child))
-                .toList();
+        return keysByChild.getOrDefault(child, List.of());
     }
 
     public List<LocalForeignKey> getForeignKeysTo(TableName parent) {
-        return foreignKeys.values().stream()
-                .filter(key -> isSameTable(key.parent(), parent))
-                .toList();
+        return keysByParent.getOrDefault(parent, List.of());
     }
 
     public boolean isEmpty() {

@@ -6,7 +6,9 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,28 +23,21 @@ public final class Reference {
     private final RowReader childReader;
     private final RowReader parentReader;
 
-    private Reference(Schema schema, int index) {
+    private Reference(Schema schema, int index, Map<List<Object>, Integer> targets) {
 
         foreignKey = schema.foreignKeys().get(index);
         encoder = ReferenceKey.forForeignKey(schema, foreignKey);
         childReader = new RowReader(schema.getTable(foreignKey.childTable()).columns());
         parentReader = new RowReader(schema.getTable(foreignKey.parentTable()).columns());
-        target = IntStream.rangeClosed(0, index)
-                .filter(other -> hasSameTarget(
-                        schema.foreignKeys().get(other), schema.foreignKeys().get(index)))
-                .findFirst()
-                .orElseThrow();
+        target = targets.computeIfAbsent(
+                List.of(foreignKey.parentTable(), Set.copyOf(foreignKey.parentColumns())), _ -> index);
     }
 
     public static List<Reference> listReferences(Schema schema) {
+        Map<List<Object>, Integer> targets = new HashMap<>();
         return IntStream.range(0, schema.foreignKeys().size())
-                .mapToObj(index -> new Reference(schema, index))
+                .mapToObj(index -> new Reference(schema, index, targets))
                 .toList();
-    }
-
-    private static boolean hasSameTarget(ForeignKey first, ForeignKey second) {
-        return first.parentTable() == second.parentTable()
-                && Set.copyOf(first.parentColumns()).equals(Set.copyOf(second.parentColumns()));
     }
 
     public ForeignKey getForeignKey() {

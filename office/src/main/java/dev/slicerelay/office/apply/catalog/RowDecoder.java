@@ -9,6 +9,7 @@ import dev.slicerelay.model.Table;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts stored values of some columns of a table to images of these columns. Not thread-safe. */
@@ -33,15 +34,11 @@ public final class RowDecoder implements RowMapper<byte[]> {
         definitions = table.getColumns(columns);
         inKey = new boolean[columns.size()];
         isCompared = new boolean[columns.size()];
+        Set<Integer> comparedColumns = schema.listComparedColumns(tableIndex);
         for (int index = 0; index < inKey.length; index++) {
             Integer column = columns.get(index);
             inKey[index] = table.keyColumns().contains(column);
-            isCompared[index] = inKey[index]
-                    || schema.foreignKeys().stream()
-                            .anyMatch(key -> (key.childTable() == tableIndex
-                                            && key.childColumns().contains(column))
-                                    || (key.parentTable() == tableIndex
-                                            && key.parentColumns().contains(column)));
+            isCompared[index] = comparedColumns.contains(column);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.dialect;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -109,7 +110,7 @@ public abstract class SchemaStatements {
 
     public abstract boolean canDeclareForeignKey(Column child, Column parent);
 
-    public abstract List<String> readOwnForeignKeyNames(TableName table) throws SQLException;
+    public abstract List<String> listOwnForeignKeyNames(LocalCatalog catalog, TableName table);
 
     public abstract void addForeignKeys(List<NewForeignKeys> additions) throws SQLException;
 

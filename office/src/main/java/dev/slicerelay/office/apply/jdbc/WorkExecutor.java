@@ -6,6 +6,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.Migration;
+import dev.slicerelay.office.apply.migration.ReferenceChanges;
 import dev.slicerelay.office.apply.migration.TableRemovals;
 import dev.slicerelay.office.apply.rows.ChangeApplier;
 import dev.slicerelay.office.apply.rows.ChangeWriter;
@@ -187,12 +188,14 @@ final class WorkExecutor {
             work.action().accept(applier);
         }
         if (!sameSchema) {
-            if (migration.hasChangedReferences()) {
+            ReferenceChanges references = migration.getReferenceChanges();
+            if (references.hasChanges()) {
                 state.pending().queueWaitingChanges();
             }
             applier.finishChanges();
+            migration.createPostponedIndexes();
             List<ForeignKey> uncheckedKeys =
-                    migration.listUncheckedKeys(work.previous().orphanTables());
+                    references.listSuspectKeys(work.previous().orphanTables());
             new OrphanEvictor(dialect, bound, state.pending(), writer, uncheckedKeys)
                     .evictOrphans(migration.getUnconvertedValues());
         }
@@ -212,7 +215,7 @@ final class WorkExecutor {
                 drift.setRowCount(rowCount);
             }
             recordMigration(migration, storedSchema == null);
-            boundSchema = sameSchema && !migration.hasChangedCatalog() ? bound : null;
+            boundSchema = migration.isBindingCurrent() && (sameSchema || !hasRetiredTables) ? bound : null;
         });
     }
 

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply.migration;
 
-import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -24,13 +23,12 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +57,12 @@ public final class Migration {
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
     private final Map<Integer, Map<Integer, String>> unwrittenValuesByTable = new TreeMap<>();
+    private final Map<Long, Table> storedTablesById = new HashMap<>();
+
+    /** The catalog as last read, or null after DDL. */
+    private @Nullable LocalCatalog currentCatalog;
+
+    private boolean isBindingCurrent;
     private boolean restoredObjects;
     private boolean changedCatalog;
     private boolean keptAllRows;
@@ -79,6 +83,9 @@ public final class Migration {
         statements = dialect.getSchemaStatements();
         objects = new SchemaObjects(dialect, schema);
         reloads = new TableReloads(dialect, mappings);
+        if (stored != null) {
+            stored.tables().forEach(table -> storedTablesById.put(table.id(), table));
+        }
     }
 
     /** Returns whether a table or column of the stored schema was missing, so that its values are missing now. */
@@ -95,6 +102,11 @@ public final class Migration {
         return changedCatalog || restoredObjects || !schema.equals(stored);
     }
 
+    /** Returns whether no DDL has followed {@link #prepareTables}, so that its result stays valid after the commit. */
+    public boolean isBindingCurrent() {
+        return isBindingCurrent;
+    }
+
     /** Returns why indexes could not be created. A unique one fails while an outdated row has a duplicate value. */
     public List<String> getProblems() {
         return problems;
@@ -107,24 +119,7 @@ public final class Migration {
     public BoundSchema prepareTables() throws SQLException {
         LocalCatalog catalog = removals.getCatalog();
         requireDistinctNames(catalog);
-        SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
-        for (int table = 0; table < schema.tables().size(); table++) {
-            TableMapping mapping = schemaMapping.mapTable(
-                    table, renumberedTableIds.contains(schema.getTable(table).id()));
-            if (mapping == null) {
-                createdTables.set(table);
-            } else {
-                mapping.local().requireNoInheritanceChild();
-                requireColumns(mapping);
-                mappings.add(mapping);
-                registerLossyConversions(table, mapping);
-            }
-            restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
-        }
-        discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
-        keptAllRows = createdTables.isEmpty()
-                && !schemaMapping.hasRemovedTables()
-                && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
+        Map<Integer, TableMapping> mappingsByTable = mapTables(catalog);
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
         }
@@ -143,24 +138,63 @@ public final class Migration {
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
             new TableSetMigration(dialect, objects, reloads).migrateTables(catalog, stored, removals, mappings);
         }
-        for (TableMapping mapping : mappings) {
-            if (mapping.previous() != null) {
+        for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
+            TableMapping mapping = entry.getValue();
+            if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
                 unwrittenValuesByTable.put(
-                        schema.tables().indexOf(mapping.table()),
-                        new TableMigration(dialect, mapping, mapping.previous()).migrateTable(reloads));
+                        entry.getKey(), new TableMigration(dialect, mapping, mapping.previous()).migrateTable(reloads));
             }
         }
         for (int table : createdTables.stream().toArray()) {
             statements.createTable(schema.getTable(table));
         }
         unindexedTables.or(createdTables);
-        createIndexes(hasChangedCatalog() ? dialect.readCatalog() : catalog, table -> !createdTables.get(table));
+        currentCatalog = hasChangedCatalog() ? null : catalog;
+        createIndexes(table -> !createdTables.get(table));
+        isBindingCurrent = true;
         return new BoundSchema(
                 schema,
                 dialect.getRowStatements().getCodec(),
                 dialect::getTableName,
-                hasChangedCatalog() ? dialect.readCatalog() : catalog,
+                readCatalog(),
                 key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
+    }
+
+    private Map<Integer, TableMapping> mapTables(LocalCatalog catalog) throws SQLException {
+        Map<Integer, TableMapping> mappingsByTable = new TreeMap<>();
+        SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
+        for (int table = 0; table < schema.tables().size(); table++) {
+            TableMapping mapping = schemaMapping.mapTable(
+                    table, renumberedTableIds.contains(schema.getTable(table).id()));
+            if (mapping == null) {
+                createdTables.set(table);
+            } else {
+                mapping.local().requireNoInheritanceChild();
+                requireColumns(mapping);
+                mappings.add(mapping);
+                mappingsByTable.put(table, mapping);
+                registerLossyConversions(table, mapping);
+            }
+            restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
+        }
+        discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
+        keptAllRows = createdTables.isEmpty()
+                && !schemaMapping.hasRemovedTables()
+                && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
+        return mappingsByTable;
+    }
+
+    private LocalCatalog readCatalog() throws SQLException {
+        if (currentCatalog == null) {
+            currentCatalog = dialect.readCatalog();
+        }
+        return currentCatalog;
+    }
+
+    private void recordCatalogChange() {
+        changedCatalog = true;
+        currentCatalog = null;
+        isBindingCurrent = false;
     }
 
     private void registerLossyConversions(int tableIndex, TableMapping mapping) throws SQLException {
@@ -185,10 +219,9 @@ public final class Migration {
 
     /** Returns whether the database lacks a column of {@code table} that the stored schema has too. */
     private boolean lacksStoredColumn(Table table, @Nullable TableMapping mapping) {
-        return stored != null
-                && stored.tables().stream()
-                        .filter(other -> other.id() == table.id())
-                        .flatMap(other -> other.columns().stream())
+        Table previous = storedTablesById.get(table.id());
+        return previous != null
+                && previous.columns().stream()
                         .anyMatch(known -> mapping == null
                                 || mapping.columns().stream()
                                         .anyMatch(column -> column.previous() == null
@@ -214,40 +247,14 @@ public final class Migration {
 
     public void createPostponedIndexes() throws SQLException {
         if (!unindexedTables.isEmpty()) {
-            createIndexes(dialect.readCatalog(), unindexedTables::get);
+            createIndexes(unindexedTables::get);
             unindexedTables.clear();
         }
     }
 
-    /** Returns whether a foreign key is added or removed, or one of its tables is renamed. */
-    public boolean hasChangedReferences() {
-        return stored != null && !describeReferences(stored).equals(describeReferences(schema));
-    }
-
-    private static Set<List<String>> describeReferences(Schema schema) {
-        return schema.foreignKeys().stream()
-                .map(key -> List.of(
-                        SchemaObjects.getForeignKeyName(schema, key),
-                        schema.getTable(key.childTable()).getDisplayName(),
-                        schema.getTable(key.parentTable()).getDisplayName()))
-                .collect(Collectors.toSet());
-    }
-
-    /** Returns the foreign keys that stored rows may violate: the new ones, and those of {@code storedOrphanTables}. */
-    public List<ForeignKey> listUncheckedKeys(List<Integer> storedOrphanTables) {
-        Set<String> checkedNames = new HashSet<>();
-        if (stored != null) {
-            for (ForeignKey key : stored.foreignKeys()) {
-                if (key.enforced() && !storedOrphanTables.contains(key.childTable())) {
-                    checkedNames.add(SchemaObjects.getForeignKeyName(stored, key));
-                }
-            }
-        }
-        return schema.foreignKeys().stream()
-                .filter(key -> key.enforced()
-                        && !createdTables.get(key.childTable())
-                        && !checkedNames.contains(SchemaObjects.getForeignKeyName(schema, key)))
-                .toList();
+    /** Returns the changes of foreign keys. Follows {@link #prepareTables}. */
+    public ReferenceChanges getReferenceChanges() {
+        return new ReferenceChanges(dialect, stored, schema, mappings);
     }
 
     /** Fails the attempt if the delivered rows refute {@link TableMapping#assumedCopies}, so that the next one reloads the table. */
@@ -279,14 +286,17 @@ public final class Migration {
         statements.finishWrites();
         if (!problems.isEmpty() || !unindexedTables.isEmpty()) {
             problems.clear();
-            createIndexes(dialect.readCatalog(), table -> true);
+            createIndexes(table -> true);
         }
         if (discardedValues) {
             statements.exposeRows(
                     schema.tables().stream().map(dialect::getTableName).toList());
         }
         reloads.restoreForeignKeys();
-        LocalCatalog catalog = dialect.readCatalog();
+        if (discardedValues || !createdTables.isEmpty()) {
+            recordCatalogChange();
+        }
+        LocalCatalog catalog = readCatalog();
         List<SchemaStatements.NewForeignKeys> additions = new ArrayList<>();
         for (int table = 0; table < schema.tables().size(); table++) {
             LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
@@ -298,17 +308,20 @@ public final class Migration {
         }
         if (!additions.isEmpty()) {
             statements.addForeignKeys(additions);
-            changedCatalog = true;
+            recordCatalogChange();
         }
     }
 
-    private void createIndexes(LocalCatalog catalog, IntPredicate tableFilter) throws SQLException {
+    private void createIndexes(IntPredicate tableFilter) throws SQLException {
+        LocalCatalog catalog = readCatalog();
         for (int table :
                 IntStream.range(0, schema.tables().size()).filter(tableFilter).toArray()) {
             LocalTable local = catalog.getTable(dialect.getTableName(schema.getTable(table)));
             for (String sql : objects.listMissingIndexes(table, local)) {
                 SQLException error = dialect.getTransactions().runInSavepoint(() -> session.executeSql(sql));
-                changedCatalog |= error == null;
+                if (error == null) {
+                    recordCatalogChange();
+                }
                 recordProblem(local, error);
             }
         }
@@ -332,15 +345,13 @@ public final class Migration {
     }
 
     private void requireDistinctNames(LocalCatalog catalog) {
-        List<TableName> names =
-                schema.tables().stream().map(dialect::getTableName).toList();
-        for (int index = 0; index < names.size(); index++) {
-            for (TableName earlier : names.subList(0, index)) {
-                if (catalog.isSameTable(earlier, names.get(index))) {
-                    throw new OfficeDatabaseException("the office database cannot distinguish the table names "
-                            + earlier + " and " + names.get(index)
-                            + "; rename one at the source, or use PostgreSQL for this office");
-                }
+        Map<TableName, TableName> names = new TreeMap<>(catalog.getTableOrder());
+        for (Table table : schema.tables()) {
+            TableName name = dialect.getTableName(table);
+            TableName earlier = names.put(name, name);
+            if (earlier != null) {
+                throw new OfficeDatabaseException("the office database cannot distinguish the table names " + earlier
+                        + " and " + name + "; rename one at the source, or use PostgreSQL for this office");
             }
         }
     }

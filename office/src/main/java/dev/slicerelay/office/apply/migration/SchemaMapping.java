@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class SchemaMapping {
     private final Schema schema;
 
     private final List<Table> storedTables;
+    private final Set<TableName> storedNames;
     private final SchemaDiff diff;
 
     /**
@@ -126,6 +128,8 @@ public final class SchemaMapping {
         this.schema = schema;
 
         storedTables = stored == null ? List.of() : stored.tables();
+        storedNames = new TreeSet<>(catalog.getTableOrder());
+        storedTables.forEach(table -> storedNames.add(dialect.getTableName(table)));
         diff = SchemaDiff.between(stored == null ? new Schema(0, List.of(), List.of()) : stored, schema);
     }
 
@@ -147,8 +151,7 @@ public final class SchemaMapping {
         Table previous = previousIndex == SchemaDiff.ABSENT ? null : storedTables.get(previousIndex);
         TableName name = dialect.getTableName(previous == null ? table : previous);
         LocalTable local = catalog.findTable(name);
-        boolean isNameReused = previous == null
-                && storedTables.stream().anyMatch(other -> catalog.isSameTable(dialect.getTableName(other), name));
+        boolean isNameReused = previous == null && storedNames.contains(name);
         if (local == null || isNameReused) {
             return null;
         }

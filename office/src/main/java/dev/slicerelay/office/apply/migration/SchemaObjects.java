@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
@@ -17,12 +18,15 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +42,10 @@ final class SchemaObjects {
 
     private final Dialect dialect;
     private final Schema schema;
+    private final Map<Integer, List<ForeignKey>> keysByChild;
+    private final List<List<Index>> indexesByTable;
+    private final Map<ForeignKey, String> keyNames = new HashMap<>();
+    private final Set<String> names = new HashSet<>();
 
     private enum IndexKind {
         UNIQUE,
@@ -51,6 +59,16 @@ final class SchemaObjects {
     SchemaObjects(Dialect dialect, Schema schema) {
         this.dialect = dialect;
         this.schema = schema;
+        keysByChild = schema.foreignKeys().stream().collect(Collectors.groupingBy(ForeignKey::childTable));
+        indexesByTable = IntStream.range(0, schema.tables().size())
+                .mapToObj(this::listIndexes)
+                .toList();
+        schema.foreignKeys().forEach(key -> keyNames.put(key, getForeignKeyName(schema, key)));
+        schema.foreignKeys().stream()
+                .filter(ForeignKey::enforced)
+                .map(keyNames::get)
+                .forEach(names::add);
+        indexesByTable.forEach(indexes -> indexes.forEach(index -> names.add(index.name())));
     }
 
     /** Returns whether the office created {@code table}, or marked it as formerly replicated in format version 1. */
@@ -90,7 +108,7 @@ final class SchemaObjects {
 
     /** Returns the tables that {@link #dropObsoleteObjects} alters, including both ends of each foreign key. */
     Set<TableName> listTablesWithObsoleteObjects(LocalCatalog catalog, List<LocalTable> tables) {
-        Set<String> names = listObjectNames();
+
         Set<TableName> result = new LinkedHashSet<>();
         for (LocalTable table : tables) {
             for (LocalCatalog.LocalForeignKey key : catalog.getForeignKeysFrom(table.name())) {
@@ -105,32 +123,24 @@ final class SchemaObjects {
         return result;
     }
 
-    private Set<String> listObjectNames() {
-        Set<String> names = new HashSet<>();
-        schema.foreignKeys().stream()
-                .filter(ForeignKey::enforced)
-                .forEach(key -> names.add(getForeignKeyName(schema, key)));
-        IntStream.range(0, schema.tables().size())
-                .forEach(table -> listIndexes(table).forEach(index -> names.add(index.name())));
-        return names;
-    }
-
     private static boolean isObsolete(LocalIndex index, Set<String> objectNames) {
         return index.name().startsWith(INDEX_PREFIX) && !objectNames.contains(index.name());
     }
 
     /** Drops the objects of {@code tables} that the schema does not have. */
-    void dropObsoleteObjects(List<LocalTable> tables) throws SQLException {
-        Set<String> names = listObjectNames();
+    void dropObsoleteObjects(LocalCatalog previous, List<LocalTable> tables) throws SQLException {
+
         SchemaStatements statements = dialect.getSchemaStatements();
+        boolean droppedKey = false;
         for (LocalTable table : tables) {
-            for (String name : statements.readOwnForeignKeyNames(table.name())) {
+            for (String name : statements.listOwnForeignKeyNames(previous, table.name())) {
                 if (!names.contains(name)) {
                     statements.dropForeignKey(table.name(), name);
+                    droppedKey = true;
                 }
             }
         }
-        LocalCatalog catalog = dialect.readCatalog();
+        LocalCatalog catalog = droppedKey ? dialect.readCatalog() : previous;
         for (LocalTable table : tables) {
             for (LocalIndex index : table.indexes()) {
                 if (isObsolete(index, names) && !isReferenced(catalog, table, index)) {
@@ -144,7 +154,7 @@ final class SchemaObjects {
     List<String> listMissingIndexes(int table, LocalTable local) {
         List<String> statements = new ArrayList<>();
         LocalTable planned = local.copyTable();
-        for (Index index : listIndexes(table)) {
+        for (Index index : indexesByTable.get(table)) {
             boolean unique = index.kind() == IndexKind.UNIQUE;
             boolean exists = switch (index.kind()) {
                 case UNIQUE -> planned.hasUniqueIndex(index.columns());
@@ -163,23 +173,20 @@ final class SchemaObjects {
     }
 
     /** Returns the definitions of the foreign keys that {@code table} lacks and can have. */
-    List<String> listMissingForeignKeys(int table, LocalCatalog catalog) throws SQLException {
+    List<String> listMissingForeignKeys(int table, LocalCatalog catalog) {
         Table child = schema.getTable(table);
-        List<String> names =
-                new ArrayList<>(dialect.getSchemaStatements().readOwnForeignKeyNames(dialect.getTableName(child)));
+        List<String> existingNames = new ArrayList<>(
+                dialect.getSchemaStatements().listOwnForeignKeyNames(catalog, dialect.getTableName(child)));
         List<String> definitions = new ArrayList<>();
-        for (ForeignKey key : schema.foreignKeys()) {
-            if (key.childTable() != table) {
-                continue;
-            }
-            String name = getForeignKeyName(schema, key);
+        for (ForeignKey key : keysByChild.getOrDefault(table, List.of())) {
+            String name = requireNonNull(keyNames.get(key));
             TableName parent = dialect.getTableName(schema.getTable(key.parentTable()));
             List<String> parentColumns =
                     SqlText.getColumnNames(schema.getTable(key.parentTable()), key.parentColumns());
-            if (!names.contains(name)
+            if (!existingNames.contains(name)
                     && isDeclarable(key)
                     && catalog.getTable(parent).hasUniqueIndex(parentColumns)) {
-                names.add(name);
+                existingNames.add(name);
                 definitions.add("CONSTRAINT " + SqlText.quoteName(name) + " FOREIGN KEY ("
                         + SqlText.quoteNames(SqlText.getColumnNames(child, key.childColumns())) + ") REFERENCES "
                         + parent.toSql() + " (" + SqlText.quoteNames(parentColumns)
@@ -220,8 +227,8 @@ final class SchemaObjects {
         indexes.add(defineIndex(table, table.keyColumns(), IndexKind.UNIQUE));
         table.uniqueKeys().forEach(columns -> indexes.add(defineIndex(table, columns, IndexKind.UNIQUE)));
         table.indexes().forEach(columns -> indexes.add(defineIndex(table, columns, IndexKind.PLAIN)));
-        schema.foreignKeys().stream()
-                .filter(key -> key.childTable() == tableIndex)
+        keysByChild
+                .getOrDefault(tableIndex, List.of())
                 .forEach(key -> indexes.add(defineIndex(table, key.childColumns(), IndexKind.FOREIGN_KEY)));
         return indexes;
     }

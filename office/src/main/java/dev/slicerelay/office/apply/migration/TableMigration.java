@@ -148,10 +148,11 @@ final class TableMigration {
         }
         for (int index = 0; index < renamed.size(); index++) {
             ColumnMapping column = renamed.get(index);
-            if (dialect.readCatalog()
-                    .getTable(name)
-                    .findColumn(column.column().name())
-                    .isEmpty()) {
+            if (local.findColumn(column.column().name()).isEmpty()
+                    || dialect.readCatalog()
+                            .getTable(name)
+                            .findColumn(column.column().name())
+                            .isEmpty()) {
                 statements.renameColumn(
                         name, SqlText.OWN_PREFIX + index, column.column().name());
             } else {

@@ -130,18 +130,18 @@ public final class TableRemovals {
                 && local.hasUniqueIndex(SqlText.getColumnNames(table, table.keyColumns()));
     }
 
-    private boolean mayBlockDelete(int table) throws SQLException {
+    private boolean mayBlockDelete(int table) {
         LocalTable local = getLocal(table);
         Set<String> ownKeyNames = new HashSet<>();
         for (ForeignKey key : stored.foreignKeys()) {
             TableName child = dialect.getTableName(stored.getTable(key.childTable()));
-            String name = SchemaObjects.getForeignKeyName(stored, key);
-            if (key.parentTable() == table
-                    && catalog.findTable(child) != null
-                    && dialect.getSchemaStatements()
-                            .readOwnForeignKeyNames(child)
-                            .contains(name)) {
-                ownKeyNames.add(name);
+            if (key.parentTable() == table && catalog.findTable(child) != null) {
+                String name = SchemaObjects.getForeignKeyName(stored, key);
+                if (dialect.getSchemaStatements()
+                        .listOwnForeignKeyNames(catalog, child)
+                        .contains(name)) {
+                    ownKeyNames.add(name);
+                }
             }
         }
         return local.hasTriggers()

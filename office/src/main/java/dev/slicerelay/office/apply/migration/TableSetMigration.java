@@ -47,7 +47,7 @@ final class TableSetMigration {
         Set<TableName> lockedTables = listAlteredTables(catalog, storedTables, removedTables, mappings);
         removals.listUnblockableTables().forEach(table -> lockedTables.add(dialect.getTableName(table)));
         statements.lockTables(lockedTables);
-        objects.dropObsoleteObjects(storedTables);
+        objects.dropObsoleteObjects(catalog, storedTables);
         for (LocalTable table : removedTables) {
             session.executeSql("DROP TABLE " + table.name().toSql());
         }

@@ -7,6 +7,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -237,7 +238,10 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void dropPrimaryKey(TableName table) throws SQLException {
-        for (String name : readConstraintNames(table, "p")) {
+        for (String name : session.queryList(
+                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'p'",
+                result -> result.getString(1),
+                table.toSql())) {
             alterTable(table, "DROP CONSTRAINT " + SqlText.quoteName(name));
         }
     }
@@ -253,19 +257,11 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public List<String> readOwnForeignKeyNames(TableName table) throws SQLException {
-        return readConstraintNames(table, "f").stream()
+    public List<String> listOwnForeignKeyNames(LocalCatalog catalog, TableName table) {
+        return catalog.getForeignKeysFrom(table).stream()
+                .map(LocalForeignKey::name)
                 .filter(name -> name.startsWith(SqlText.OWN_PREFIX))
                 .toList();
-    }
-
-    /** Omits the copies of a foreign key for its parent's partitions, which PostgreSQL 18 names after the key. */
-    private List<String> readConstraintNames(TableName table, String type) throws SQLException {
-        return session.queryList(
-                "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype::text = ? AND conparentid = 0",
-                result -> result.getString(1),
-                table.toSql(),
-                type);
     }
 
     @Override

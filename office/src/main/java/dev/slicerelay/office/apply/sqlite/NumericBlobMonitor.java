@@ -28,12 +28,13 @@ final class NumericBlobMonitor {
     private final SqlSession session;
 
     /** An empty key means that the column has no BLOB. A column without an entry must be scanned. */
-    private final Map<ColumnName, List<@Nullable Object>> blobKeys = new HashMap<>();
+    private final Map<ColumnId, List<@Nullable Object>> blobKeys = new HashMap<>();
 
     /** A schema none of whose columns has a BLOB, or null. */
     private @Nullable Schema blobFreeSchema;
 
-    private record ColumnName(String table, Column column) {}
+    /** Survives renames, which therefore cause no scan. */
+    private record ColumnId(long tableId, int columnId) {}
 
     NumericBlobMonitor(SqlSession session) {
         this.session = session;
@@ -44,7 +45,7 @@ final class NumericBlobMonitor {
         for (int index : columns) {
             Column column = table.columns().get(index);
             if (column.kind() == ValueKind.AMOUNT && hasBlob(rows, index)) {
-                blobKeys.remove(new ColumnName(table.getDisplayName(), column), List.of());
+                blobKeys.remove(new ColumnId(table.id(), column.id()), List.of());
                 blobFreeSchema = null;
             }
         }
@@ -62,15 +63,14 @@ final class NumericBlobMonitor {
         if (schema.equals(blobFreeSchema)) {
             return List.of();
         }
-        Set<ColumnName> amountColumns = new HashSet<>();
+        Set<ColumnId> amountColumns = new HashSet<>();
         List<String> blobColumns = new ArrayList<>();
         for (Table table : schema.tables()) {
             for (Column column : table.columns()) {
                 if (column.kind() == ValueKind.AMOUNT) {
-                    ColumnName name = new ColumnName(table.getDisplayName(), column);
-                    amountColumns.add(name);
-                    if (holdsBlob(table, name)) {
-                        blobColumns.add(name.table() + "." + column.name());
+                    amountColumns.add(new ColumnId(table.id(), column.id()));
+                    if (holdsBlob(table, column)) {
+                        blobColumns.add(table.getDisplayName() + "." + column.name());
                     }
                 }
             }
@@ -80,21 +80,22 @@ final class NumericBlobMonitor {
         return blobColumns.isEmpty() ? List.of() : List.of(Warning.forNumericBlobs(blobColumns));
     }
 
-    private boolean holdsBlob(Table table, ColumnName name) throws SQLException {
-        List<@Nullable Object> key = blobKeys.get(name);
+    private boolean holdsBlob(Table table, Column amount) throws SQLException {
+        ColumnId id = new ColumnId(table.id(), amount.id());
+        List<@Nullable Object> key = blobKeys.get(id);
         if (key != null && key.isEmpty()) {
             return false;
         }
         List<String> keyNames = SqlText.getColumnNames(table, table.keyColumns());
-        String query = "SELECT " + SqlText.quoteNames(keyNames) + " FROM " + SqlText.quoteName(name.table())
-                + " WHERE typeof(" + SqlText.quoteName(name.column().name()) + ") = 'blob'";
+        String query = "SELECT " + SqlText.quoteNames(keyNames) + " FROM " + SqlText.quoteName(table.getDisplayName())
+                + " WHERE typeof(" + SqlText.quoteName(amount.name()) + ") = 'blob'";
         String keyCondition = SqlText.joinEach(keyNames, "", column -> " AND " + SqlText.quoteName(column) + " IS ?");
         try {
             if (key == null || !session.hasRows(query + keyCondition, key.toArray())) {
                 key = session.queryList(query + " LIMIT 1", NumericBlobMonitor::readKey).stream()
                         .findFirst()
                         .orElse(List.of());
-                blobKeys.put(name, key);
+                blobKeys.put(id, key);
             }
             return !key.isEmpty();
         } catch (SQLException e) {

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * SQLite's DDL. What ALTER TABLE cannot do follows the two procedures in its documentation: a change that leaves the
@@ -32,6 +34,7 @@ import java.util.function.UnaryOperator;
  */
 final class SqliteSchemaStatements extends SchemaStatements {
     private static final TableName REBUILT_TABLE = new TableName("", SqlText.OWN_PREFIX + "rebuilt");
+    private static final Pattern OWN_FOREIGN_KEY = Pattern.compile(SqlText.OWN_PREFIX + "reference_\\p{XDigit}{16}");
 
     SqliteSchemaStatements(Dialect dialect) {
         super(dialect);
@@ -209,8 +212,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    public List<String> readOwnForeignKeyNames(TableName table) throws SQLException {
-        return readDefinition(table).getOwnForeignKeyNames();
+    public List<String> listOwnForeignKeyNames(LocalCatalog catalog, TableName table) {
+        // Only the statement has the names.
+        return OWN_FOREIGN_KEY
+                .matcher(catalog.getTable(table).definition())
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     @Override

@@ -113,14 +113,6 @@ public final class SqliteTableDefinition {
                 && unquoteName(tokens.get(1)).equals(name));
     }
 
-    List<String> getOwnForeignKeyNames() {
-        return elements.stream()
-                .filter(tokens -> findKeyword(tokens, "FOREIGN") == 2)
-                .map(tokens -> unquoteName(tokens.get(1)))
-                .filter(name -> name.startsWith(SqlText.OWN_PREFIX))
-                .toList();
-    }
-
     /** Sets the parent columns of a foreign key. Its id in {@code pragma_foreign_key_list} counts from the last one. */
     void setReferencedColumns(int keyId, List<String> columnNames) {
         int remainingCount = keyId;

@@ -1,4 +1,4 @@
 SELECT '', name, sql, instr(sql, 'CONSTRAINT "_slicerelay_key') > 0,
-       EXISTS (SELECT 1 FROM sqlite_schema g WHERE g.type = 'trigger' AND g.tbl_name = t.name COLLATE NOCASE), 0, ''
-FROM sqlite_schema t
+       name COLLATE NOCASE IN (SELECT tbl_name FROM sqlite_schema WHERE type = 'trigger'), 0, ''
+FROM sqlite_schema
 WHERE type = 'table' AND rootpage > 0
