@@ -21,6 +21,24 @@ final class FailoverScenarios {
         return runFault(workload, relay, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
     }
 
+    /** Kills a relay as soon as all offices have a new column and its foreign key. */
+    static Scenario.Evaluation runKillAfterChange(Workload workload) throws Exception {
+        RelayHost relay = workload.getDeployment().getRelays().getFirst();
+        Figures.Step change = () -> {
+            workload.getSource().execute("ALTER TABLE customer ADD referrer_id bigint REFERENCES customer");
+            workload.drainDeliveries();
+        };
+        Scenario.Evaluation evaluation = runFault(
+                workload,
+                relay,
+                "relay-kill-after-change",
+                change,
+                () -> relay.getProcess().kill(),
+                relay::startRelay);
+        workload.getSource().execute("ALTER TABLE customer DROP referrer_id");
+        return evaluation;
+    }
+
     static Scenario.Evaluation runPause(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getLast();
         return runFault(
@@ -71,13 +89,25 @@ final class FailoverScenarios {
         return relay.countOffices();
     }
 
-    /** The recovery time ends when every office has applied a transaction that committed after the fault. */
     private static Scenario.Evaluation runFault(
             Workload workload, RelayHost relay, String name, Figures.Step fault, Figures.Step repair) throws Exception {
+        return runFault(workload, relay, name, () -> {}, fault, repair);
+    }
+
+    /** The recovery time ends when every office has applied a transaction that committed after the fault. */
+    private static Scenario.Evaluation runFault(
+            Workload workload,
+            RelayHost relay,
+            String name,
+            Figures.Step setup,
+            Figures.Step fault,
+            Figures.Step repair)
+            throws Exception {
         int officeCount = awaitOffices(workload, relay);
         try (PeakLoad _ = workload.startLoad(Workload.MAXIMUM_TRANSACTION_ROW_COUNT)) {
             Interval before = workload.sleepForFraction(1 / 6.0);
-            long faultMicros = before.endMicros();
+            setup.run();
+            long faultMicros = Transaction.readClockMicros();
             fault.run();
             Commit probe = workload.commitTransaction(Transaction.createBroadcast());
             long repairMicros = workload.sleepForFraction(1 / 2.0).endMicros();
