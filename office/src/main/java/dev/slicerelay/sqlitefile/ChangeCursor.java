@@ -45,6 +45,29 @@ public final class ChangeCursor {
         return ++index < endIndex || advanceRange();
     }
 
+    /** Skips the directly following entries that have the first field and the delete flag of this packed one. */
+    public void skipRepeatedValues() {
+        if (block.isPacked) {
+            long[] highKeys = block.highKeys;
+            byte[] deleteFlags = block.deleteFlags;
+            int next = index + 1;
+            for (long highKey = highKeys[index], flag = deleteFlags[index]; next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag; ) {
+                next++;
+            }
+            index = next - 1;
+        }
+    }
+
+    /** Moves from the current change of a rowid table to the first one from {@code rowid} on, and returns false at the end. */
+    public boolean seekRowid(long rowid) throws IOException {
+        while (block.highKeys[index] < rowid) {
+            if (!advanceChange()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public boolean isDelete() {
         return block.deleteFlags[index] != 0;
     }
@@ -56,12 +79,7 @@ public final class ChangeCursor {
 
     /** Returns whether the change is an index entry that consists of two integers. */
     public boolean isIntegerEntry() {
-        return block.isPacked ? hasPackedInteger() : hasIntegerCell();
-    }
-
-    private boolean hasPackedInteger() {
-        return block.highKeys[index] >= 0;
-    }
+        return block.isPacked ? block.highKeys[index] >= 0 : hasIntegerCell(); }
 
     private boolean hasIntegerCell() {
         byte[] bytes = block.bytes;

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 final class Encoding {
     static final int MAX_VARINT_SIZE = 9;
 
-    /** Little-endian, because the C1 compiler has no instruction for reversing bytes, and would call a method. */
+    
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Encoding() {}

@@ -31,12 +31,12 @@ final class LevelBuilder {
     private final PageWriter writer;
 
     /** The buffered cells from {@link #firstIndex} to {@link #endIndex}, laid out as in a {@link CellList}. */
-    private byte[] buffer = new byte[0];
+    byte[] buffer = new byte[0];
 
-    private int[] bounds = new int[1];
+    int[] bounds = new int[1];
     private int[] children = new int[0];
     private int firstIndex;
-    private int endIndex;
+    int endIndex;
 
     /** A queue of this level's replaced pages. Reusing them keeps a page's number, and so its parent, unchanged. */
     private final int[] reusablePages = new int[MAX_REUSABLE_PAGE_COUNT];
@@ -73,9 +73,7 @@ final class LevelBuilder {
         int[] sourceBounds = source.bounds;
         int sourceOffset = sourceBounds[toIndex];
         int size = sourceBounds[fromIndex] - sourceOffset;
-        if (size > bounds[endIndex] || toIndex - fromIndex >= bounds.length - endIndex) {
-            reserveCapacity(toIndex - fromIndex, size);
-        }
+        reserveCells(toIndex - fromIndex, size);
         int[] targetBounds = bounds;
         int targetIndex = endIndex;
         int shift = targetBounds[targetIndex] - size - sourceOffset;
@@ -88,15 +86,18 @@ final class LevelBuilder {
 
     /** Appends one cell. {@code child} is the page before an interior cell, and is ignored in a leaf. */
     void appendCell(int child, byte[] source, int offset, int size) throws IOException {
-        if (size > bounds[endIndex] || endIndex + 1 == bounds.length) {
-            reserveCapacity(1, size);
-        }
+        reserveCells(1, size);
         if (!isLeaf) {
             children[endIndex] = child;
         }
         int start = bounds[endIndex] - size;
         bounds[++endIndex] = start;
         System.arraycopy(source, offset, buffer, start, size);
+    }
+
+    /** Makes sure that {@code cellCount} more cells of {@code byteCount} bytes in total fit in {@link #buffer}. */
+    void reserveCells(int cellCount, int byteCount) throws IOException {
+        if (byteCount > bounds[endIndex] || cellCount >= bounds.length - endIndex) { reserveCapacity(cellCount, byteCount); }
     }
 
     /** Writes full pages, and moves the remaining cells to the end of a buffer that is large enough. */

@@ -7,7 +7,9 @@ package dev.slicerelay.sqlitefile;
 final class PackedEntries {
     static final long NULL_VALUE = -1;
 
-    private static final int VALUE_SHIFT = 32;
+    static final int MAX_CELL_SIZE = 12;
+
+ private static final int VALUE_SHIFT = 32;
     private static final int CELL_HEADER_SIZE = 4;
 
     private PackedEntries() {}
@@ -86,7 +88,7 @@ final class PackedEntries {
     /** Replaces the content of {@code block} with the first {@code count} entries. */
     static void unpackEntries(long[] entries, int count, ChangeBlock block) {
         block.count = 0;
-        block.reserveCapacity(count, count * (CELL_HEADER_SIZE + 2 * Integer.BYTES));
+        block.reserveCapacity(count, 0);
         block.count = count;
         unpackKeys(entries, count, block.highKeys, block.lowKeys, block.deleteFlags);
         block.isPacked = true;
@@ -105,45 +107,29 @@ final class PackedEntries {
 
     static void encodeCells(ChangeBlock block) {
         block.lacksCells = false;
-        for (int index = 0; index < block.count; ) {
-            index = encodeSimilarCells(block, index);
+        if (block.bytes.length < block.count * MAX_CELL_SIZE) {
+            block.bytes = new byte[block.count * MAX_CELL_SIZE];
+            block.bounds[0] = block.bytes.length;
+        }
+        for (int index = 0; index < block.count; index++) {
+            block.bounds[index + 1] = prependCell(block.bytes, block.bounds[index], block.highKeys[index], block.lowKeys[index]);
         }
     }
 
-    /** Encodes the consecutive entries that have the serial types of the first one, and returns the index after them. */
-    private static int encodeSimilarCells(ChangeBlock block, int fromIndex) {
-        long[] highKeys = block.highKeys;
-        long[] lowKeys = block.lowKeys;
-        byte[] bytes = block.bytes;
-        int valueType = getSerialType(highKeys[fromIndex]);
-        int rowidType = getSerialType(lowKeys[fromIndex]);
-        int rowidSize = SerialTypes.getSize(rowidType);
-        int cellSize = CELL_HEADER_SIZE + SerialTypes.getSize(valueType) + rowidSize;
-        int offset = block.bounds[fromIndex];
-        int index = fromIndex;
-        do {
-            // Each number takes four bytes, of which the next write replaces the unused ones.
-            Encoding.writeInt(bytes, offset - Integer.BYTES, (int) (lowKeys[index] >> 1));
-            Encoding.writeInt(bytes, offset - rowidSize - Integer.BYTES, (int) (highKeys[index] >> 1));
-            offset -= cellSize;
-            bytes[offset] = (byte) (cellSize - 1);
-            bytes[offset + 1] = CELL_HEADER_SIZE - 1;
-            bytes[offset + 2] = (byte) valueType;
-            bytes[offset + 3] = (byte) rowidType;
-            block.bounds[++index] = offset;
-        } while (index < block.count
-                && getSerialType(highKeys[index]) == valueType
-                && getSerialType(lowKeys[index]) == rowidType);
-        return index;
-    }
-
-    private static int getSerialType(long abbreviation) {
-        return abbreviation < 1 << 16 ? getShortSerialType(abbreviation) : abbreviation < 1 << 24 ? 3 : 4;
-    }
-
-    private static int getShortSerialType(long abbreviation) {
-        return abbreviation < 0
-                ? SerialTypes.NULL
-                : abbreviation >= 1 << 8 ? 2 : SerialTypes.getIntegerType(abbreviation >> 1);
+    /** Encodes an entry's cell before {@code endOffset}, and returns its start. It may overwrite {@link #MAX_CELL_SIZE} bytes. */
+    static int prependCell(byte[] bytes, int endOffset, long highKey, long lowKey) {
+        int value = highKey < 0 ? 0 : (int) (highKey >> 1);
+        int rowid = (int) (lowKey >> 1);
+        int valueSize = SerialTypes.getIntegerSize(value);
+        int rowidSize = SerialTypes.getIntegerSize(rowid);
+        // The constants 0 and 1 have no bytes. The header overwrites such a value.
+        long numbers = rowidSize == 0 ? value : (long) value << (Byte.SIZE * rowidSize) | rowid;
+        Encoding.LONG_VIEW.set(bytes, endOffset - Long.BYTES, Long.reverseBytes(numbers));
+        int offset = endOffset - CELL_HEADER_SIZE - valueSize - rowidSize;
+        bytes[offset] = (byte) (endOffset - offset - 1);
+        bytes[offset + 1] = CELL_HEADER_SIZE - 1;
+        bytes[offset + 2] = (byte) (valueSize > 0 ? valueSize : highKey < 0 ? SerialTypes.NULL : SerialTypes.ZERO + value);
+        bytes[offset + 3] = (byte) (rowidSize > 0 ? rowidSize : SerialTypes.ZERO + rowid);
+        return offset;
     }
 }

@@ -41,6 +41,11 @@ final class SerialTypes {
         return value < 2 ? ZERO + value : 1 + ((127 - value) >>> 31) + ((32_767 - value) >>> 31);
     }
 
+    /** Returns the size of a {@code value} that is not negative. Unless that is 0, it is also the type. */
+    static int getIntegerSize(int value) {
+        return ((1 - value) >>> 31) + ((127 - value) >>> 31) + ((32_767 - value) >>> 31) + ((8_388_607 - value) >>> 31);
+    }
+
     static long readInteger(byte[] bytes, int offset, int type) {
         return type >= ZERO ? type - ZERO : Encoding.readSigned(bytes, offset, FIXED_SIZES[type]);
     }

@@ -190,10 +190,14 @@ final class TreeMerger {
                 isFound = found >= 0;
                 position = isFound ? found : ~found;
             }
-            if (isFound) {
-                changeCell(builder, page, position++);
-            } else if (position == toIndex && !isLast) {
+            if (position == toIndex && !isLast) {
                 return;
+            } else if (block.isPacked && listener == null && uniquenessChecker == null && (isLeafReplaced || isFound == (block.deleteFlags[index] != 0))) {
+                keepCells(builder, page, position);
+                position = PackedEntryMerger.mergeEntries(builder, page, position, toIndex, isLast, changes);
+                remainingIndex = position;
+            } else if (isFound) {
+                changeCell(builder, page, position++);
             } else if (block.deleteFlags[index] == 0) {
                 insertCells(builder, page, position, position == toIndex);
             } else if (listener != null) {

@@ -321,7 +321,7 @@ final class TreePage extends CellList {
     private int abbreviateSmallPairs(int fromIndex) {
         byte[] cells = bytes;
         int offset = bounds[fromIndex + 1];
-        int header = Encoding.readInt(cells, offset);
+        int header = (int) (long) Encoding.LONG_VIEW.get(cells, offset);
         int firstType = cells[offset + 2];
         int secondSize = cells[offset + 3];
         boolean isConstant =
@@ -337,15 +337,13 @@ final class TreePage extends CellList {
         }
         long constantKey =
                 firstType == SerialTypes.NULL ? KeyOrder.NULL_ABBREVIATION : 2L * (firstType - SerialTypes.ZERO);
-        int firstShift = Integer.SIZE - Byte.SIZE * firstSize;
-        int secondShift = Integer.SIZE - Byte.SIZE * secondSize;
+        int firstShift = Long.SIZE - Byte.SIZE * firstSize;
+        int secondShift = Long.SIZE - Byte.SIZE * secondSize;
         int index = fromIndex;
         do {
-            offset = bounds[index + 1] + Integer.BYTES;
-            highKeys[index] = isConstant ? constantKey : (long) (Encoding.readInt(cells, offset) >> firstShift) << 1;
-            lowKeys[index] = (long) (Encoding.readInt(cells, offset + firstSize) >> secondShift) << 1;
+            long numbers = Long.reverseBytes((long) Encoding.LONG_VIEW.get(cells, bounds[index + 1] + Integer.BYTES));
+            highKeys[index] = isConstant ? constantKey : numbers >> firstShift << 1;
+            lowKeys[index] = numbers << (Byte.SIZE * firstSize) >> secondShift << 1;
             index++;
-        } while (index < count && Encoding.readInt(cells, bounds[index + 1]) == header);
-        return index;
-    }
-}
+        } while (index < count && (int) (long) Encoding.LONG_VIEW.get(cells, bounds[index + 1]) == header);
+        return index; } }

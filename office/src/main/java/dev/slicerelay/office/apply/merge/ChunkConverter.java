@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Deque;
+import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
@@ -29,6 +31,7 @@ final class ChunkConverter {
     private final Table table;
     private final TableMerge merge;
     private final RecordBatch batch;
+ private final Deque<ChunkBuffers> idleBuffers;
     /** The record field of each replicated column. */
     private final List<Integer> columnFields = new ArrayList<>();
     /** The replicated column that is the rowid, or -1. */
@@ -43,8 +46,8 @@ final class ChunkConverter {
 
     private int runCount;
 
-    /** {@code batch} is a buffer that instances may share. */
-    ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch) {
+    /** Instances may share {@code batch} and {@code idleBuffers}. */
+    ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) { this.idleBuffers = idleBuffers;
         this.codec = codec;
         this.table = table;
         this.merge = merge;
@@ -151,7 +154,7 @@ final class ChunkConverter {
             run = continuesKeys ? run : null;
         }
         if (run == null && mayStartRun) {
-            run = new ChunkRun();
+            run = new ChunkRun(idleBuffers);
             runCount++;
             merge.getRows().addRun(run);
         }

@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Deque;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.RecordBatch;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** Consecutive chunks of one table whose keys ascend. Their rows go from the spool to the b-tree without an intermediate file. */
 final class ChunkRun implements SortedRun {
     private final List<Part> parts = new ArrayList<>();
+
+    private final Deque<ChunkBuffers> idleBuffers;
+
+    /** Readers take their buffers from {@code idleBuffers}, and return them at the end of the run. */
+    ChunkRun(Deque<ChunkBuffers> idleBuffers) { this.idleBuffers = idleBuffers; }
 
     /** Reads one chunk again. */
     interface ChunkSource {
@@ -27,7 +33,7 @@ final class ChunkRun implements SortedRun {
     @Override
     public Reader openReader(boolean readsRecords) {
         return new Reader() {
-            private final ChunkBuffers buffers = new ChunkBuffers();
+            private final ChunkBuffers buffers = idleBuffers.isEmpty() ? new ChunkBuffers() : idleBuffers.pop();
             private final RecordBatch batch = new RecordBatch();
             private @Nullable RowBlock rows;
             private int partIndex = -1;
@@ -36,10 +42,8 @@ final class ChunkRun implements SortedRun {
             @Override
             public @Nullable RecordBatch readBatch() throws IOException {
                 if (rows == null || nextRow == rows.getRowCount()) {
-                    if (partIndex + 1 == parts.size()) {
-                        return null;
-                    }
-                    rows = parts.get(++partIndex).source.openRows(buffers);
+                    rows = null; if (++partIndex == parts.size()) { idleBuffers.push(buffers); }
+ if (partIndex >= parts.size()) { return null; } rows = parts.get(partIndex).source.openRows(buffers);
                     nextRow = 0;
                 }
                 Part part = parts.get(partIndex);

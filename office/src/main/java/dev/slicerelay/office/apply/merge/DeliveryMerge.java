@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -37,7 +39,8 @@ final class DeliveryMerge {
     private final Map<Integer, ChunkConverter> converters = new TreeMap<>();
     private final List<TableMerge> ownTables = new ArrayList<>();
     private final RecordBatch rowBuffer = new RecordBatch();
-    private @Nullable TableMerge savedEntries;
+    private final Deque<ChunkBuffers> idleBuffers = new ArrayDeque<>();
+ private @Nullable TableMerge savedEntries;
 
     DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {
         this.dialect = dialect;
@@ -72,8 +75,8 @@ final class DeliveryMerge {
                     : target -> ChunkCodec.openChunk(schema, chunk, target);
             getConverter(chunk.table()).convertRows(chunk.operation(), rows, source);
         }
-        for (ChunkConverter converter : converters.values()) {
-            converter.getMerge().sortChanges();
+        idleBuffers.push(buffers);
+ for (ChunkConverter converter : converters.values()) { converter.getMerge().sortChanges();
         }
     }
 
@@ -87,7 +90,7 @@ final class DeliveryMerge {
             Table table = schema.getTable(tableIndex);
             TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
             validator.watchTable(merge);
-            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, rowBuffer);
+            converter = new ChunkConverter(dialect.getRowStatements().getCodec(), table, merge, rowBuffer, idleBuffers);
             converters.put(tableIndex, converter);
         }
         return converter;

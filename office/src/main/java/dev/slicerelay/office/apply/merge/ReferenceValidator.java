@@ -91,11 +91,8 @@ final class ReferenceValidator {
         TreeProbe stored = new TreeProbe(editor, catalog, tree);
         boolean hasDelivered = delivered.advanceChange();
         for (ValueCursor values = openValues(check, false); values.advanceValue(); ) {
-            int comparison = 1;
-            while (hasDelivered && (comparison = values.compareToKey(delivered, tree)) > 0) {
-                hasDelivered = delivered.advanceChange();
-            }
-            if (comparison == 0 ? delivered.isDelete() : !values.isContainedIn(stored)) {
+            hasDelivered = hasDelivered && values.seekKey(delivered, tree);
+ if (hasDelivered && values.equalsKey(delivered, tree) ? delivered.isDelete() : !values.isContainedIn(stored)) {
                 return false;
             }
         }

@@ -17,6 +17,7 @@ final class ValueCursor {
     private byte[] previousBytes = new byte[0];
     private boolean isInteger;
     private long integerValue;
+ private int lastComparison;
 
     ValueCursor(ChangeCursor changes, int fieldCount, boolean isRemoval) {
         this.changes = changes;
@@ -30,9 +31,7 @@ final class ValueCursor {
                 continue;
             }
             if (fieldCount == 1 && changes.isIntegerEntry()) {
-                if (!isInteger || changes.getIntegerValue() != integerValue) {
-                    isInteger = true;
-                    integerValue = changes.getIntegerValue();
+                changes.skipRepeatedValues(); long value = changes.getIntegerValue(); if (!isInteger || value != integerValue) { isInteger = true; integerValue = value;
                     return true;
                 }
             } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount) && rememberValue()) {
@@ -60,12 +59,21 @@ final class ValueCursor {
         return isInteger ? Fields.readChange(changes, entry) : entry;
     }
 
-    /** Compares the value with the key of a change to the table {@code tree}. Only an integer can equal a rowid. */
-    int compareToKey(ChangeCursor change, TreeLayout tree) throws IOException {
+    /** Moves {@code keys}, the changes to the table {@code tree}, past those that precede the value. Returns false at their end. */
+    boolean seekKey(ChangeCursor keys, TreeLayout tree) throws IOException {
         if (tree.isKeyedByRowid()) {
-            return isInteger ? Long.compare(integerValue, change.getRowid()) : 1;
+            return !isInteger || keys.seekRowid(integerValue);
         }
-        return tree.order().compareRecords(readEntry(), Fields.readChange(change, key), fieldCount);
+        RecordReader value = readEntry();
+        while ((lastComparison = tree.order().compareRecords(value, Fields.readChange(keys, key), fieldCount)) > 0) {
+            if (!keys.advanceChange()) { return false; }
+        }
+        return true;
+    }
+
+    /** Returns whether the value is the key at which {@link #seekKey} has stopped. Only an integer can equal a rowid. */
+    boolean equalsKey(ChangeCursor keys, TreeLayout tree) throws IOException {
+        return tree.isKeyedByRowid() ? isInteger && keys.getRowid() == integerValue : lastComparison == 0;
     }
 
     /** Returns the value, which consists of {@code fields}, as a record in the order of {@code targetFields}. */
