@@ -51,7 +51,8 @@ public final class ChangeCursor {
             long[] highKeys = block.highKeys;
             byte[] deleteFlags = block.deleteFlags;
             int next = index + 1;
-            for (long highKey = highKeys[index], flag = deleteFlags[index]; next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag; ) {
+            for (long highKey = highKeys[index], flag = deleteFlags[index];
+                    next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag; ) {
                 next++;
             }
             index = next - 1;
@@ -79,7 +80,8 @@ public final class ChangeCursor {
 
     /** Returns whether the change is an index entry that consists of two integers. */
     public boolean isIntegerEntry() {
-        return block.isPacked ? block.highKeys[index] >= 0 : hasIntegerCell(); }
+        return block.isPacked ? block.highKeys[index] >= 0 : hasIntegerCell();
+    }
 
     private boolean hasIntegerCell() {
         byte[] bytes = block.bytes;

@@ -8,7 +8,6 @@ import java.nio.ByteOrder;
 final class Encoding {
     static final int MAX_VARINT_SIZE = 9;
 
-    
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Encoding() {}

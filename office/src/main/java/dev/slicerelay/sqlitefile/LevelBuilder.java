@@ -97,7 +97,9 @@ final class LevelBuilder {
 
     /** Makes sure that {@code cellCount} more cells of {@code byteCount} bytes in total fit in {@link #buffer}. */
     void reserveCells(int cellCount, int byteCount) throws IOException {
-        if (byteCount > bounds[endIndex] || cellCount >= bounds.length - endIndex) { reserveCapacity(cellCount, byteCount); }
+        if (byteCount > bounds[endIndex] || cellCount >= bounds.length - endIndex) {
+            reserveCapacity(cellCount, byteCount);
+        }
     }
 
     /** Writes full pages, and moves the remaining cells to the end of a buffer that is large enough. */

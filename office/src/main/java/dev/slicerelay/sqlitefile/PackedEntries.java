@@ -9,7 +9,7 @@ final class PackedEntries {
 
     static final int MAX_CELL_SIZE = 12;
 
- private static final int VALUE_SHIFT = 32;
+    private static final int VALUE_SHIFT = 32;
     private static final int CELL_HEADER_SIZE = 4;
 
     private PackedEntries() {}
@@ -112,7 +112,8 @@ final class PackedEntries {
             block.bounds[0] = block.bytes.length;
         }
         for (int index = 0; index < block.count; index++) {
-            block.bounds[index + 1] = prependCell(block.bytes, block.bounds[index], block.highKeys[index], block.lowKeys[index]);
+            block.bounds[index + 1] =
+                    prependCell(block.bytes, block.bounds[index], block.highKeys[index], block.lowKeys[index]);
         }
     }
 
@@ -128,7 +129,8 @@ final class PackedEntries {
         int offset = endOffset - CELL_HEADER_SIZE - valueSize - rowidSize;
         bytes[offset] = (byte) (endOffset - offset - 1);
         bytes[offset + 1] = CELL_HEADER_SIZE - 1;
-        bytes[offset + 2] = (byte) (valueSize > 0 ? valueSize : highKey < 0 ? SerialTypes.NULL : SerialTypes.ZERO + value);
+        bytes[offset + 2] =
+                (byte) (valueSize > 0 ? valueSize : highKey < 0 ? SerialTypes.NULL : SerialTypes.ZERO + value);
         bytes[offset + 3] = (byte) (rowidSize > 0 ? rowidSize : SerialTypes.ZERO + rowid);
         return offset;
     }

@@ -16,7 +16,8 @@ final class PackedEntryMerger {
      * Unless {@code isLast}, it stops at a change that follows all cells before {@code toIndex}, which the first must not. Leaves the
      * cursor at the last applied change, and returns the index of the first remaining cell.
      */
-    static int mergeEntries(LevelBuilder builder, TreePage page, int fromIndex, int toIndex, boolean isLast, ChangeCursor changes)
+    static int mergeEntries(
+            LevelBuilder builder, TreePage page, int fromIndex, int toIndex, boolean isLast, ChangeCursor changes)
             throws IOException {
         ChangeBlock block = changes.block;
         int index = changes.index;

@@ -192,7 +192,10 @@ final class TreeMerger {
             }
             if (position == toIndex && !isLast) {
                 return;
-            } else if (block.isPacked && listener == null && uniquenessChecker == null && (isLeafReplaced || isFound == (block.deleteFlags[index] != 0))) {
+            } else if (block.isPacked
+                    && listener == null
+                    && uniquenessChecker == null
+                    && (isLeafReplaced || isFound == (block.deleteFlags[index] != 0))) {
                 keepCells(builder, page, position);
                 position = PackedEntryMerger.mergeEntries(builder, page, position, toIndex, isLast, changes);
                 remainingIndex = position;

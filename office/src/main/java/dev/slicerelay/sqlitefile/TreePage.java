@@ -346,4 +346,6 @@ final class TreePage extends CellList {
             lowKeys[index] = numbers << (Byte.SIZE * firstSize) >> secondShift << 1;
             index++;
         } while (index < count && (int) (long) Encoding.LONG_VIEW.get(cells, bounds[index + 1]) == header);
-        return index; } }
+        return index;
+    }
+}

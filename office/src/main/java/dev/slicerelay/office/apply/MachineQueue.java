@@ -35,28 +35,39 @@ public final class MachineQueue {
     private static final int WAIT_PER_POLL_INTERVAL = 16;
 
     private static final long CONTENTION_MILLIS = 3_000;
+    private static final int CHECKPOINT_TURN_COUNT = 3;
 
     private final File file;
-    private final int coreCount;
+    private final int turnCount;
     private final Duration timeout;
 
     /** An office continues without a turn when no other has started one for {@code timeout}. */
-    public MachineQueue(Path file, int coreCount, Duration timeout) {
+    public MachineQueue(Path file, int turnCount, Duration timeout) {
         this.file = file.toFile();
-        this.coreCount = coreCount;
+        this.turnCount = turnCount;
         this.timeout = timeout;
     }
 
-    /** Returns the queue that all offices of this user share. */
+    /** Returns this user's queue of large deliveries. It has more turns than cores, because a turn includes the wait for the disk. */
     public static MachineQueue forCurrentUser() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return createSharedQueue(".lock", coreCount + coreCount / 2);
+    }
+
+    /** Returns this user's queue of WAL checkpoints. More at once would only delay the commits that share the disk. */
+    public static MachineQueue forCheckpoints() {
+        return createSharedQueue("-checkpoints.lock", CHECKPOINT_TURN_COUNT);
+    }
+
+    private static MachineQueue createSharedQueue(String fileSuffix, int turnCount) {
         // Services with systemd's PrivateTmp share /dev/shm, but not the temporary directory.
         String directory =
                 System.getProperty("os.name").equals("Linux") ? "/dev/shm" : System.getProperty("java.io.tmpdir");
         String name = "slicerelay-"
-                + Integer.toHexString(System.getProperty("user.name").hashCode()) + ".lock";
+                + Integer.toHexString(System.getProperty("user.name").hashCode()) + fileSuffix;
         return new MachineQueue(
                 Path.of(System.getProperty("slicerelay.queueDirectory", directory), name),
-                Runtime.getRuntime().availableProcessors(),
+                turnCount,
                 Duration.ofSeconds(10));
     }
 
@@ -124,9 +135,8 @@ public final class MachineQueue {
         }
     }
 
-    /** There are more turns than cores, because a turn includes the wait for the disk. */
     private boolean tryTakeTurn(FileChannel channel, boolean hasWaited) throws IOException {
-        int turnCount = coreCount + coreCount / 2;
+
         int turn = 0;
         while (turn < turnCount && !tryLockByte(channel, turn)) {
             turn++;
@@ -134,7 +144,7 @@ public final class MachineQueue {
         if (turn == turnCount) {
             // This only updates the modification time.
             channel.write(ByteBuffer.allocate(1), Long.BYTES);
-        } else if (turn >= Math.max(1, coreCount / 2) || hasWaited) {
+        } else if (turn >= Math.max(1, turnCount / 3) || hasWaited) {
             channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime()), 0);
         }
         return turn < turnCount;

@@ -1,12 +1,11 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Deque;
-import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.sqlite.FieldEncoder;
+import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.ChangeSorter;
@@ -14,6 +13,7 @@ import dev.slicerelay.sqlitefile.KeySequence;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ final class ChunkConverter {
     private final Table table;
     private final TableMerge merge;
     private final RecordBatch batch;
- private final Deque<ChunkBuffers> idleBuffers;
+    private final Deque<ChunkBuffers> idleBuffers;
     /** The record field of each replicated column. */
     private final List<Integer> columnFields = new ArrayList<>();
     /** The replicated column that is the rowid, or -1. */
@@ -47,7 +47,9 @@ final class ChunkConverter {
     private int runCount;
 
     /** Instances may share {@code batch} and {@code idleBuffers}. */
-    ChunkConverter(ValueCodec codec, Table table, TableMerge merge, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) { this.idleBuffers = idleBuffers;
+    ChunkConverter(
+            ValueCodec codec, Table table, TableMerge merge, RecordBatch batch, Deque<ChunkBuffers> idleBuffers) {
+        this.idleBuffers = idleBuffers;
         this.codec = codec;
         this.table = table;
         this.merge = merge;

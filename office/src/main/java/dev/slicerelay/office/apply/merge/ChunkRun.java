@@ -1,12 +1,12 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Deque;
 import dev.slicerelay.protocol.ChunkBuffers;
 import dev.slicerelay.protocol.RowBlock;
 import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.SortedRun;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,9 @@ final class ChunkRun implements SortedRun {
     private final Deque<ChunkBuffers> idleBuffers;
 
     /** Readers take their buffers from {@code idleBuffers}, and return them at the end of the run. */
-    ChunkRun(Deque<ChunkBuffers> idleBuffers) { this.idleBuffers = idleBuffers; }
+    ChunkRun(Deque<ChunkBuffers> idleBuffers) {
+        this.idleBuffers = idleBuffers;
+    }
 
     /** Reads one chunk again. */
     interface ChunkSource {
@@ -42,8 +44,14 @@ final class ChunkRun implements SortedRun {
             @Override
             public @Nullable RecordBatch readBatch() throws IOException {
                 if (rows == null || nextRow == rows.getRowCount()) {
-                    rows = null; if (++partIndex == parts.size()) { idleBuffers.push(buffers); }
- if (partIndex >= parts.size()) { return null; } rows = parts.get(partIndex).source.openRows(buffers);
+                    rows = null;
+                    if (++partIndex == parts.size()) {
+                        idleBuffers.push(buffers);
+                    }
+                    if (partIndex >= parts.size()) {
+                        return null;
+                    }
+                    rows = parts.get(partIndex).source.openRows(buffers);
                     nextRow = 0;
                 }
                 Part part = parts.get(partIndex);

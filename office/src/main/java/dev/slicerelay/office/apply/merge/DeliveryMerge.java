@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.merge;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -23,7 +21,9 @@ import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,7 +40,7 @@ final class DeliveryMerge {
     private final List<TableMerge> ownTables = new ArrayList<>();
     private final RecordBatch rowBuffer = new RecordBatch();
     private final Deque<ChunkBuffers> idleBuffers = new ArrayDeque<>();
- private @Nullable TableMerge savedEntries;
+    private @Nullable TableMerge savedEntries;
 
     DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {
         this.dialect = dialect;
@@ -76,7 +76,8 @@ final class DeliveryMerge {
             getConverter(chunk.table()).convertRows(chunk.operation(), rows, source);
         }
         idleBuffers.push(buffers);
- for (ChunkConverter converter : converters.values()) { converter.getMerge().sortChanges();
+        for (ChunkConverter converter : converters.values()) {
+            converter.getMerge().sortChanges();
         }
     }
 

@@ -92,7 +92,8 @@ final class ReferenceValidator {
         boolean hasDelivered = delivered.advanceChange();
         for (ValueCursor values = openValues(check, false); values.advanceValue(); ) {
             hasDelivered = hasDelivered && values.seekKey(delivered, tree);
- if (hasDelivered && values.equalsKey(delivered, tree) ? delivered.isDelete() : !values.isContainedIn(stored)) {
+            boolean isDelivered = hasDelivered && values.equalsKey(delivered, tree);
+            if (isDelivered ? delivered.isDelete() : !values.isContainedIn(stored)) {
                 return false;
             }
         }

@@ -17,7 +17,7 @@ final class ValueCursor {
     private byte[] previousBytes = new byte[0];
     private boolean isInteger;
     private long integerValue;
- private int lastComparison;
+    private int lastComparison;
 
     ValueCursor(ChangeCursor changes, int fieldCount, boolean isRemoval) {
         this.changes = changes;
@@ -31,7 +31,11 @@ final class ValueCursor {
                 continue;
             }
             if (fieldCount == 1 && changes.isIntegerEntry()) {
-                changes.skipRepeatedValues(); long value = changes.getIntegerValue(); if (!isInteger || value != integerValue) { isInteger = true; integerValue = value;
+                changes.skipRepeatedValues();
+                long value = changes.getIntegerValue();
+                if (!isInteger || value != integerValue) {
+                    isInteger = true;
+                    integerValue = value;
                     return true;
                 }
             } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount) && rememberValue()) {
@@ -66,7 +70,9 @@ final class ValueCursor {
         }
         RecordReader value = readEntry();
         while ((lastComparison = tree.order().compareRecords(value, Fields.readChange(keys, key), fieldCount)) > 0) {
-            if (!keys.advanceChange()) { return false; }
+            if (!keys.advanceChange()) {
+                return false;
+            }
         }
         return true;
     }

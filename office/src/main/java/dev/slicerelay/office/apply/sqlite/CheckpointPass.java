@@ -1,26 +1,39 @@
 package dev.slicerelay.office.apply.sqlite;
 
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.sql.SqlSession;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileLock;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Copies a WAL into the database on its own thread and connection, without blocking any reader or writer. */
+/**
+ * Copies a WAL into the database on its own thread and connection, without blocking any reader or writer. It first waits until the
+ * machine has finished its large deliveries, and then for a turn among the machine's checkpoints.
+ *
+ * <p>Meanwhile it holds SQLite's checkpoint lock. By default an application checkpoints a WAL of 1,000 pages within its next commit,
+ * which would delay that commit by seconds, and bypass the queue. It skips that if the lock is taken.
+ */
 final class CheckpointPass {
-    /** About the duration of a move. A checkpoint writes as much again, which would delay the machine's other offices. */
-    private static final long MIN_POSTPONEMENT_MILLIS = 5_000;
+    /** The first offices of a move commit before the machine is contended. */
+    private static final Duration LARGE_COMMIT_DELAY = Duration.ofSeconds(3);
 
-    /** A random postponement keeps the offices of a machine from checkpointing together. */
-    private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
+    private static final Duration CONTENTION_POLL_INTERVAL = Duration.ofSeconds(1);
+    /** With less of its disk free, a pass is not postponed, because the WALs of all offices grow meanwhile. */
+    private static final int MIN_FREE_PERCENT = 15;
 
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointPass.class);
     private static final int MAX_ROUND_COUNT = 12;
     private static final Duration READER_POLL_INTERVAL = Duration.ofMillis(60);
 
@@ -29,6 +42,8 @@ final class CheckpointPass {
     private final boolean waitsForReaders;
     private final CompletableFuture<Boolean> demand = new CompletableFuture<>();
     private final CompletableFuture<?> end;
+    private final @Nullable FileLock checkpointLock;
+    private volatile boolean isAwaited;
     private volatile boolean followsLargeCommit;
     private volatile boolean blocked;
 
@@ -42,8 +57,19 @@ final class CheckpointPass {
         this.isMachineContended = isMachineContended;
         this.followsLargeCommit = followsLargeCommit;
         this.waitsForReaders = waitsForReaders;
+        checkpointLock = tryLockCheckpoints(files);
         end = CompletableFuture.runAsync(
                 this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start);
+    }
+
+    /** The lock affects only speed, so a failure must not fail the commit that has started the pass. */
+    private static @Nullable FileLock tryLockCheckpoints(DatabaseFiles files) {
+        try {
+            return files.getWalIndex().tryLockCheckpoints();
+        } catch (IOException e) {
+            LOG.debug("Cannot take the checkpoint lock of {}", files.getPath(), e);
+            return null;
+        }
     }
 
     /** Runs one checkpoint that waits for nothing, and returns the number of frames that are now in the database. */
@@ -69,24 +95,42 @@ final class CheckpointPass {
 
     /** Returns whether another connection kept the pass from copying the last frames. */
     boolean awaitEnd() {
+        isAwaited = true;
         endPostponement();
         end.join();
         return blocked;
     }
 
     private void runPass() {
-        boolean isPostponed = followsLargeCommit || isMachineContended.getAsBoolean();
-        while (isPostponed && !demand.isDone()) {
-            long delayMillis = ThreadLocalRandom.current().nextLong(MIN_POSTPONEMENT_MILLIS, MAX_POSTPONEMENT_MILLIS);
-            demand.copy()
-                    .completeOnTimeout(false, delayMillis, TimeUnit.MILLISECONDS)
-                    .join();
-            isPostponed = isMachineContended.getAsBoolean();
+        if (followsLargeCommit) {
+            awaitDemand(LARGE_COMMIT_DELAY);
         }
-        WalCheckpointer.runOrWarn(files, () -> {
+        while (!demand.isDone() && isMachineContended.getAsBoolean() && hasFreeSpace()) {
+            awaitDemand(CONTENTION_POLL_INTERVAL);
+        }
+        MachineQueue.forCheckpoints().runInTurn(() -> isAwaited, this::copyLog);
+    }
+
+    private void awaitDemand(Duration timeout) {
+        demand.copy()
+                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private boolean hasFreeSpace() {
+        File file = files.getPath().toFile();
+        return 100 * file.getUsableSpace() >= MIN_FREE_PERCENT * file.getTotalSpace();
+    }
+
+    private void copyLog() {
+        try (FileLock _ = checkpointLock) {
             if (followsLargeCommit) {
                 prefetchLog();
             }
+        } catch (IOException e) {
+            LOG.debug("Cannot prepare the checkpoint of {}", files.getPath(), e);
+        }
+        WalCheckpointer.runOrWarn(files, () -> {
             try (SqlSession session = SqliteSessions.openSession(
                     files.getPath().toUri().toString(), "PRAGMA checkpoint_fullfsync = ON")) {
                 runRounds(session);
@@ -95,11 +139,9 @@ final class CheckpointPass {
     }
 
     /** A page transaction bypasses the page cache, and SQLite reads single frames in the order of their pages. */
-    private void prefetchLog() throws SQLException {
+    private void prefetchLog() throws IOException {
         try (InputStream input = new FileInputStream(files.getPath() + "-wal")) {
             input.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException e) {
-            throw new SQLException("cannot read the WAL: " + e, e);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.sqlite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -24,6 +25,7 @@ class WalCheckpointerTest {
     private final SqlSession writer;
     private final WriteAheadLog log;
     private final SqlSession[] readers = new SqlSession[2];
+    private final AtomicBoolean isMachineContended = new AtomicBoolean();
     private int commitCount;
 
     WalCheckpointerTest(@TempDir Path directory) throws SQLException {
@@ -36,7 +38,7 @@ class WalCheckpointerTest {
                 "PRAGMA synchronous = OFF",
                 "PRAGMA wal_autocheckpoint = 0",
                 "CREATE TABLE item AS SELECT '' AS content");
-        log = WriteAheadLog.openLog(file, writer, () -> false);
+        log = WriteAheadLog.openLog(file, writer, isMachineContended::get);
         for (int index = 0; index < readers.length; index++) {
             readers[index] = SqliteSessions.openSession(file.toString(), "BEGIN");
         }
@@ -96,6 +98,41 @@ class WalCheckpointerTest {
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> log.checkpointer().pollWarnings().isEmpty());
         assertThat(wal).isEmpty();
+    }
+
+    @Test
+    void commitOfAnotherProcessLeavesAPostponedCheckpointToTheOffice() throws Exception {
+        isMachineContended.set(true);
+        commitContent(20);
+        Path file = log.files().getPath();
+        assumeTrue(
+                file.toFile().getUsableSpace() > file.toFile().getTotalSpace() / 5,
+                "a full disk ends the postponement");
+        await().atMost(Duration.ofMinutes(1))
+                .pollInSameThread()
+                .until(log.files().getWalIndex()::isRestartPossible);
+        commitContent(20);
+
+        Process application = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WalCheckpointerTest.class.getName(),
+                        file.toString())
+                .start();
+
+        assertThat(application.waitFor()).isZero();
+        assertThat(log.files().getWalIndex().readHeader().getCheckpointedFrameCount())
+                .isZero();
+        isMachineContended.set(false);
+        await().atMost(Duration.ofMinutes(1))
+                .pollInSameThread()
+                .until(log.files().getWalIndex()::isRestartPossible);
+    }
+
+    static void main(String[] arguments) throws SQLException {
+        SqliteSessions.openSession(arguments[0], "PRAGMA wal_autocheckpoint = 100", "CREATE TABLE sale (id)")
+                .close();
     }
 
     private static void renewSnapshot(SqlSession reader) throws SQLException {
