@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,19 +120,12 @@ final class ChangeStager implements AutoCloseable {
                 .readBatches(connection, List.of(end.horizon(), target.horizon()), batch -> {
                     hasPartialBatch = true;
                     discarded.forEach(reads::removeRelation);
-                    replaceRelations(discarded);
+                    LeafRelation.replaceRelations(discarded, changes);
                     batch.emitChanges(changes);
                     reads.addReads(batch.reads());
                     end = target;
                     hasPartialBatch = false;
                 });
-    }
-
-    private void replaceRelations(List<LeafRelation> relations) {
-        relations.stream()
-                .collect(Collectors.groupingBy(
-                        LeafRelation::table, Collectors.mapping(LeafRelation::getPartition, Collectors.toSet())))
-                .forEach(changes::replacePartitions);
     }
 
     /** A probe may run at any later time, because a row that survives until then has also survived until the horizon. */
@@ -186,10 +178,13 @@ final class ChangeStager implements AutoCloseable {
             return false;
         }
         stageJournal(connection, pinned.getPoint().horizon(), pinned.getPoint().state());
+        List<LeafRelation> locked = pinned.lockRelations(reads.listRelations());
         // Only this connection has the awaited lock, if another transaction has queued for it since.
         runProbes(pinned.getConnection());
-        List<LeafRelation> locked = pinned.lockRelations(reads.listRelations());
         for (LeafRelation relation : locked) {
+            if (reads.findProbeSnapshot(relation).isPresent()) {
+                reads.requireCopy(relation, "it cannot be probed");
+            }
             List<List<String>> keys = reads.listKeys(relation);
             if (keys.isEmpty()) {
                 continue;
@@ -212,7 +207,7 @@ final class ChangeStager implements AutoCloseable {
                                 + ": " + reads.findCopyReason(relation).orElseThrow())
                 .distinct()
                 .forEach(description -> LOG.info("Copying {}", description));
-        replaceRelations(relations);
+        LeafRelation.replaceRelations(relations, changes);
         new TableCopier(context.source(), pinned)
                 .copyRelations(relations, changes)
                 .forEach(reads::removeRelation);

@@ -1,5 +1,8 @@
 package dev.slicerelay.capture;
 
+import java.util.List;
+import java.util.stream.Collectors;
+
 /**
  * A relation that stores rows of a captured table: a partition, or the table itself.
  *
@@ -10,5 +13,12 @@ record LeafRelation(int table, long rootId, long id) {
     /** Returns the name of this relation in the calls of a {@link RowSink}. */
     int getPartition() {
         return id == rootId ? RowSink.UNPARTITIONED : (int) id;
+    }
+
+    static void replaceRelations(List<LeafRelation> relations, RowSink sink) {
+        relations.stream()
+                .collect(Collectors.groupingBy(
+                        LeafRelation::table, Collectors.mapping(LeafRelation::getPartition, Collectors.toSet())))
+                .forEach(sink::replacePartitions);
     }
 }

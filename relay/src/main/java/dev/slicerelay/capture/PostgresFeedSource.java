@@ -157,7 +157,11 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                     point,
                     new TableCopier(source, pinned)
                             .copyTables(
-                                    point.listTables(), () -> beginRebuild(sink, point), (table, partition, images) -> {
+                                    point.listTables(),
+                                    // Adding a large relation in a batch would be slower than another load.
+                                    TableCopier.PAGES_PER_RANGE,
+                                    () -> beginRebuild(sink, point),
+                                    (table, partition, images) -> {
                                         recordProgress();
                                         rowCount.add(images.size());
                                         sink.loadRows(table, partition, images);

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** A {@link TableLoad} in temporary files. It reads the journal by itself, so the feed's batches know only the active tables. */
@@ -19,11 +21,13 @@ final class PostgresTableLoad implements TableLoad {
     private final Source source;
     private final StagedRows rows;
     private final ChangeStager changes;
+    private final List<LeafRelation> loadedRelations;
     private final BitSet currentTables;
 
     private PostgresTableLoad(ReadContext context, FeedPoint point, BitSet tables, StagedRows rows) {
         source = context.source();
         this.rows = rows;
+        loadedRelations = point.listRelations(tables);
         currentTables = (BitSet) tables.clone();
         BitSet skippedTables = point.listTables();
         skippedTables.andNot(tables);
@@ -38,14 +42,15 @@ final class PostgresTableLoad implements TableLoad {
         try {
             TableLoad load = context.preemptions().runPinned(context.source(), Optional.empty(), pinned -> {
                 pinned.selectDefinition(definition.id());
-                BitSet copiedTables = (BitSet) tables.clone();
-                new TableCopier(context.source(), pinned)
-                        .copyTables(tables, () -> {}, (table, partition, images) -> {
+                Set<LeafRelation> omitted = new TableCopier(context.source(), pinned)
+                        .copyTables(tables, -1, () -> {}, (table, partition, images) -> {
                             progress.accept(images.size());
                             rows.acceptRows(table, partition, images);
-                        })
-                        .forEach(omitted -> copiedTables.clear(omitted.table()));
-                return new PostgresTableLoad(context, pinned.getPoint(), copiedTables, rows);
+                        });
+                if (!omitted.isEmpty()) {
+                    throw Retries.createConflict("a table was locked during its copy");
+                }
+                return new PostgresTableLoad(context, pinned.getPoint(), tables, rows);
             });
             context.preemptions().resetWaitLimit();
             return load;
@@ -116,6 +121,12 @@ final class PostgresTableLoad implements TableLoad {
     @Override
     public void emitChanges(RowSink sink) {
         changes.emitChanges(sink);
+        // The copy of a table that is not current replaces only the partitions that it has by then.
+        LeafRelation.replaceRelations(
+                loadedRelations.stream()
+                        .filter(relation -> !currentTables.get(relation.table()))
+                        .toList(),
+                sink);
     }
 
     @Override

@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
 /** Copies relations at a pinned horizon, in ranges of pages that several connections read in parallel. */
 final class TableCopier {
 
-    private static final long PAGES_PER_RANGE = 2048;
+    static final long PAGES_PER_RANGE = 2048;
     private static final int BLOCK_BYTES = 256 << 10;
 
     private final Source source;
@@ -43,9 +43,11 @@ final class TableCopier {
 
     /**
      * Copies the relations of {@code tables} that it can lock, and returns the others. It fails before {@code startListener} runs
-     * if a large one is locked, because adding that one later would be slow.
+     * if one with more than {@code maxOmittedPageCount} pages is locked.
      */
-    Set<LeafRelation> copyTables(BitSet tables, Runnable startListener, BlockConsumer consumer) throws SQLException {
+    Set<LeafRelation> copyTables(
+            BitSet tables, long maxOmittedPageCount, Runnable startListener, BlockConsumer consumer)
+            throws SQLException {
         List<LeafRelation> relations = pinned.getPoint().listRelations(tables);
         List<LeafRelation> locked = pinned.lockRelations(relations);
         Optional<String> largeName = Sql.queryFirstRow(
@@ -55,7 +57,7 @@ final class TableCopier {
                 subtractRelations(relations, locked).stream()
                         .mapToLong(LeafRelation::id)
                         .toArray(),
-                PAGES_PER_RANGE);
+                maxOmittedPageCount);
         if (largeName.isPresent()) {
             throw Retries.createLockFailure(largeName.get());
         }

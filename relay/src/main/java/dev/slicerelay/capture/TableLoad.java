@@ -19,7 +19,7 @@ public interface TableLoad extends AutoCloseable {
     /** Stages the changes up to the later horizon {@code target}. A table that the journal does not explain stops being current. */
     void readChanges(Position target) throws SQLException, IOException;
 
-    /** Passes on the staged changes of the current tables. */
+    /** Passes on the staged changes of the current tables, and deletes the loaded rows of the others. */
     void emitChanges(RowSink sink);
 
     @Override

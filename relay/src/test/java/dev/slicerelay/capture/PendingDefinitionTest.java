@@ -88,6 +88,20 @@ class PendingDefinitionTest {
     }
 
     @Test
+    void discardsLoadedPartitionOfTableThatIsCopiedAgain() throws SQLException {
+        database.execute("""
+                CREATE TABLE visit (id integer PRIMARY KEY) PARTITION BY LIST (id);
+                CREATE TABLE visit_1 PARTITION OF visit FOR VALUES IN (1); INSERT INTO visit VALUES (1)""");
+        TestFeed.installRules(database, TestFeed.formatRules("price", "brand", "visit"));
+        awaitProgress("computing slices, 50%");
+        database.execute(
+                "DROP TABLE visit_1; CREATE TABLE visit_2 PARTITION OF visit DEFAULT; INSERT INTO visit VALUES (2)");
+        feed.sink.setPreparedFraction(1);
+        feed.assertExact();
+        assertThat(feed.getRows("visit")).containsExactly("2");
+    }
+
+    @Test
     void lockedNewTableKeepsDefinitionPending() throws SQLException {
         try (Connection locker = database.connect()) {
             synchronized (feed.sink) {
