@@ -1,6 +1,6 @@
 package dev.slicerelay.io;
 
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** Exponential backoff. */
 public final class Backoff {
@@ -14,8 +14,9 @@ public final class Backoff {
     }
 
     /** Returns a random delay from half of {@link #computeDelay} to all of it. */
-    public static int computeJitteredDelay(long initialMillis, long maxMillis, int failureCount) {
+    public static int computeJitteredDelay(
+            long initialMillis, long maxMillis, int failureCount, RandomGenerator random) {
         int delayMillis = computeDelay(initialMillis, maxMillis, failureCount);
-        return ThreadLocalRandom.current().nextInt(delayMillis / 2, delayMillis + 1);
+        return random.nextInt(delayMillis / 2, delayMillis + 1);
     }
 }

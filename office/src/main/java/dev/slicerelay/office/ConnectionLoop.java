@@ -2,10 +2,10 @@ package dev.slicerelay.office;
 
 import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
 
-import dev.slicerelay.io.Backoff;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.office.RelayDialer.RelayConnection;
+import dev.slicerelay.office.RelaySelector.DisconnectCause;
 import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
@@ -13,12 +13,11 @@ import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.SocketTimeoutException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,97 +30,66 @@ final class ConnectionLoop {
     /** The consecutive failures, about 15 s of retries, up to which an unavailable relay causes no warning. */
     private static final int ROUTINE_REJECTION_COUNT = 10;
 
-    private static final long MAX_SILENCE_MILLIS = 15_000;
-    private static final long INITIAL_BACKOFF_MILLIS = 100;
-    private static final long MAX_BACKOFF_MILLIS = 4_000;
-    private static final long INITIAL_FAILBACK_MILLIS = 8_000;
-    private static final long MAX_FAILBACK_MILLIS = 60_000;
-
-    /** A connection that lasts this long resets the backoff. */
-    private static final long STABLE_CONNECTION_MILLIS = 1_000;
-
-    /** A failback that lasts this long resets the failback interval, which otherwise doubles. */
-    private static final long STABLE_FAILBACK_MILLIS = 5_000;
-
-    private final List<Endpoint> relays;
     private final TokenFile tokenFile;
     private final OfficeSession session;
     private final CountDownLatch stopSignal;
-
-    /** The order of the next connection attempts. */
-    private final Deque<Endpoint> candidates;
-
-    private final RelayAffinity affinity = new RelayAffinity();
-    private @Nullable Endpoint stickyRelay;
-    private int failureCount;
-    private int failbackCount;
-
+    private final RelaySelector selector;
     private String loggedFailure = "";
 
     ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
         this.stopSignal = stopSignal;
-        this.relays = FailoverPolicy.rankRelays(tokenFile.getToken().officeId(), relays);
         this.tokenFile = tokenFile;
         this.session = session;
-        candidates = new ArrayDeque<>(this.relays);
+        selector = new RelaySelector(
+                tokenFile.getToken().officeId(),
+                relays,
+                session,
+                MonotonicClock::getMonotonicMillis,
+                ThreadLocalRandom.current());
     }
 
     /** Runs until the stop signal. Throws {@link RejectedException} if the token is not valid. */
     void run() throws InterruptedException {
         while (isRunning()) {
-            long dialMillis = getMonotonicMillis();
-            Optional<RelayConnection> connection =
-                    tokenFile.getDialer().connect(List.copyOf(candidates), stickyRelay, failureCount);
-            if (connection.isEmpty() || !serveConnection(connection.orElseThrow(), dialMillis)) {
-                waitForRetry(Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount++));
-            }
+            RelaySelector.Attempt attempt = selector.startAttempt();
+            waitUntil(tokenFile
+                    .getDialer()
+                    .connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount())
+                    .map(connection -> selector.onDisconnected(serveConnection(connection)))
+                    .orElseGet(selector::onUnreachable));
         }
     }
 
-    /** Returns true if the office left for another relay, and false after a failure. */
-    private boolean serveConnection(RelayConnection connection, long dialMillis) {
+    private DisconnectCause serveConnection(RelayConnection connection) {
         Endpoint relay = connection.relay();
-        long startMillis = getMonotonicMillis();
-        preferRelay(relay);
         try (SocketLink link = new SocketLink(connection.socket());
                 ProbeConnections probeConnections = new ProbeConnections()) {
+            selector.onConnected(relay, new SocketProber(tokenFile, probeConnections));
             sendHello(connection, link);
             link.startWriter();
-            receiveMessages(connection, probeConnections);
-            return true;
+            do {
+                receiveMessage(connection);
+            } while (isRunning() && !selector.shouldMove(connection.socket().getSilenceMillis()));
+            return DisconnectCause.MOVED;
         } catch (IOException e) {
             logFailure("Lost the connection to relay " + relay + ": " + e.getMessage());
-            if (isStable(startMillis)) {
-                failureCount = 0;
-            } else if (failureCount > 0 && !session.hasResumableWork()) {
-                avoidRelay(relay);
-            }
+            return DisconnectCause.LINK_FAILURE;
         } catch (RejectedException e) {
-            if (e.getReason() == Message.Rejection.Reason.OTHER_RELAY) {
-                affinity.recordMiss(getMonotonicMillis() - dialMillis);
-                return true;
-            }
             handleRejection(relay, e);
-            if (isStable(startMillis)) {
-                failureCount = 0;
-            }
+            return DisconnectCause.fromRejection(e);
         } catch (MalformedDataException e) {
             logFailure("Relay " + relay + " violated the protocol: " + e.getMessage());
-            avoidRelay(relay);
+            return DisconnectCause.PROTOCOL_VIOLATION;
         } catch (RuntimeException e) {
             handleLocalFailure(e);
-        } finally {
-            stickyRelay = session.hasResumableWork() && relay.equals(candidates.getFirst()) ? relay : null;
-            session.onDisconnected();
+            return DisconnectCause.LOCAL_FAILURE;
         }
-        return false;
     }
 
     private void sendHello(RelayConnection connection, SocketLink link) {
         Token token = tokenFile.getToken();
         try {
-            session.onConnected(
-                    link, token.officeId(), token.getSecretBytes(), affinity.getRequiredRelayId(connection.relay()));
+            session.onConnected(link, token.officeId(), token.getSecretBytes(), selector.getRequiredRelayId());
         } catch (OfficeDatabaseException e) {
             FailureReporter.reportFailure(connection, token, e);
             throw e;
@@ -133,100 +101,32 @@ final class ConnectionLoop {
         if (reason == Message.Rejection.Reason.UNAUTHORIZED && !tokenFile.reloadToken()) {
             throw rejection;
         }
-        boolean isAcceptance = reason == Message.Rejection.Reason.HISTORY_ACCEPTED;
-        if (isAcceptance
-                || (reason == Message.Rejection.Reason.UNAVAILABLE && failureCount < ROUTINE_REJECTION_COUNT)) {
+        if (reason == Message.Rejection.Reason.HISTORY_ACCEPTED
+                || (reason == Message.Rejection.Reason.UNAVAILABLE
+                        && selector.getFailureCount() < ROUTINE_REJECTION_COUNT)) {
             LOG.info("Relay {} ended the session, will reconnect: {}", relay, rejection.getMessage());
-        } else {
+        } else if (reason != Message.Rejection.Reason.OTHER_RELAY) {
             logFailure(
                     "Relay " + relay + " rejected the session (" + reason + "), will retry: " + rejection.getMessage());
         }
-        if (!isAcceptance) {
-            avoidRelay(relay);
-        }
     }
 
-    private void receiveMessages(RelayConnection connection, ProbeConnections probeConnections) throws IOException {
-        Endpoint relay = connection.relay();
-        long startMillis = getMonotonicMillis();
-        int failbackMillis = Backoff.computeJitteredDelay(INITIAL_FAILBACK_MILLIS, MAX_FAILBACK_MILLIS, failbackCount);
-        HistorySearch historySearch = new HistorySearch(
-                relays, relay, (probed, probe) -> tokenFile.getDialer().pollRelays(probed, probe, probeConnections));
-        FailoverPolicy policy = new FailoverPolicy(
-                relays,
-                relay,
-                failbackMillis,
-                historySearch.createFailoverProber((probed, sticky, probe, attemptCount) ->
-                        tokenFile.getDialer().findReadyRelay(probed, sticky, probe, attemptCount)));
-
-        while (isRunning()) {
-            receiveMessage(connection, policy, historySearch);
-            long nowMillis = getMonotonicMillis();
-            if (nowMillis - startMillis >= STABLE_FAILBACK_MILLIS && relay.equals(relays.getFirst())) {
-                failbackCount = 0;
-            }
-            long silenceMillis = connection.socket().getSilenceMillis();
-            if (silenceMillis >= MAX_SILENCE_MILLIS) {
-                throw new SocketTimeoutException("it sent nothing for " + silenceMillis + " ms");
-            }
-            Optional<Endpoint> successor = historySearch.pollSuccessor(nowMillis);
-            if (successor.isPresent()) {
-                LOG.info("Moving from relay {} to relay {}, whose history was accepted later", relay, successor.get());
-                preferRelay(successor.get());
-                return;
-            }
-            FailoverPolicy.Move move =
-                    policy.chooseMove(nowMillis, silenceMillis, session.isIdle(), session.hasResumableWork());
-            if (move != null) {
-                LOG.info("Moving from relay {} ({}) to relay {}", relay, move.cause(), move.target());
-                failbackCount += move.cause() == FailoverPolicy.Cause.NOT_PREFERRED ? 1 : 0;
-                preferRelay(move.target());
-                return;
-            }
-        }
-    }
-
-    private void receiveMessage(RelayConnection connection, FailoverPolicy policy, HistorySearch historySearch)
-            throws IOException {
+    private void receiveMessage(RelayConnection connection) throws IOException {
         long startMillis = getMonotonicMillis();
         Message message = connection.socket().pollMessage(session.runTimers());
         if (message == null) {
             return;
         }
         session.onMessage(message);
-        affinity.recordProgress(session.hasResumableWork(), getMonotonicMillis() - startMillis);
+        selector.onMessage(message, getMonotonicMillis() - startMillis);
         if (message instanceof Message.Commit) {
-            failureCount = 0;
             loggedFailure = "";
-        } else if (message instanceof Message.Chunk) {
-            policy.onChunk(getMonotonicMillis());
-        } else if (message instanceof Message.Heartbeat(boolean ready)) {
-            policy.onHeartbeat(ready, getMonotonicMillis());
-        } else if (message instanceof Message.Welcome welcome) {
-            affinity.recordWelcome(connection.relay(), welcome.relayId());
-            historySearch.onWelcome(welcome, getMonotonicMillis());
-
+        } else if (message instanceof Message.Welcome) {
             LOG.info("Office {} connected to relay {}", tokenFile.getToken().officeId(), connection.relay());
         }
     }
 
-    /** Makes {@code relay} the first candidate, followed by the others in order of preference after a success. */
-    private void preferRelay(Endpoint relay) {
-        if (failureCount == 0) {
-            candidates.clear();
-            candidates.addAll(relays);
-        }
-        candidates.remove(relay);
-        candidates.addFirst(relay);
-    }
-
-    private void avoidRelay(Endpoint relay) {
-        candidates.remove(relay);
-        candidates.addLast(relay);
-    }
-
-    private void waitForRetry(long delayMillis) throws InterruptedException {
-        long deadlineMillis = Math.max(getMonotonicMillis() + delayMillis, session.getEarliestReconnectMillis());
+    private void waitUntil(long deadlineMillis) throws InterruptedException {
         while (isRunning() && getMonotonicMillis() < deadlineMillis) {
             try {
                 long waitMillis = Math.min(session.runTimers(), deadlineMillis - getMonotonicMillis());
@@ -235,10 +135,6 @@ final class ConnectionLoop {
                 handleLocalFailure(e);
             }
         }
-    }
-
-    private static boolean isStable(long connectedMillis) {
-        return getMonotonicMillis() - connectedMillis >= STABLE_CONNECTION_MILLIS;
     }
 
     private boolean isRunning() {
@@ -261,5 +157,19 @@ final class ConnectionLoop {
             LOG.warn("{}", failure);
         }
         loggedFailure = failure;
+    }
+
+    /** Gets the dialer for each probe, because a new token replaces it. */
+    private record SocketProber(TokenFile tokenFile, ProbeConnections connections) implements RelayProber {
+        @Override
+        public Future<Optional<Endpoint>> findReadyRelay(
+                List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
+            return tokenFile.getDialer().findReadyRelay(candidates, sticky, probe, failedAttemptCount);
+        }
+
+        @Override
+        public Future<Optional<Endpoint>> pollRelays(List<Endpoint> candidates, Message.Probe probe) {
+            return tokenFile.getDialer().pollRelays(candidates, probe, connections);
+        }
     }
 }

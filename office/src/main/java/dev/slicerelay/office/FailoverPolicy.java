@@ -68,12 +68,8 @@ final class FailoverPolicy {
 
     record Move(Endpoint target, Cause cause) {}
 
-    /** Probes relays without blocking the caller. */
+    /** See {@link RelayProber#findReadyRelay}. */
     interface Prober {
-        /**
-         * Finds the first ready relay of {@code candidates}, or {@code sticky} if that one is then ready as well. Timeouts
-         * grow with {@code failedAttemptCount}.
-         */
         Future<Optional<Endpoint>> findReadyRelay(
                 List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ final class HistorySearch {
 
     private final List<Endpoint> otherRelays;
     private final BiFunction<List<Endpoint>, Message.Probe, Future<Optional<Endpoint>>> poller;
+    private final RandomGenerator random;
     private long acceptedMicros;
     private long nextProbeMillis = Long.MAX_VALUE;
     private @Nullable Future<Optional<Endpoint>> probe;
@@ -27,9 +29,11 @@ final class HistorySearch {
     HistorySearch(
             List<Endpoint> relays,
             Endpoint current,
-            BiFunction<List<Endpoint>, Message.Probe, Future<Optional<Endpoint>>> poller) {
+            BiFunction<List<Endpoint>, Message.Probe, Future<Optional<Endpoint>>> poller,
+            RandomGenerator random) {
         otherRelays = relays.stream().filter(relay -> !relay.equals(current)).toList();
         this.poller = poller;
+        this.random = random;
     }
 
     /** Starts the search. */
@@ -59,6 +63,6 @@ final class HistorySearch {
     }
 
     private void scheduleProbe(long nowMillis) {
-        nextProbeMillis = nowMillis + Backoff.computeJitteredDelay(MAX_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, 0);
+        nextProbeMillis = nowMillis + Backoff.computeJitteredDelay(MAX_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS, 0, random);
     }
 }

@@ -4,6 +4,7 @@ import dev.slicerelay.io.Backoff;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -40,8 +41,8 @@ public final class Retries {
                     throw e;
                 }
             }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
-                    Backoff.computeJitteredDelay(INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount)));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Backoff.computeJitteredDelay(
+                    INITIAL_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS, failureCount, ThreadLocalRandom.current())));
         }
     }
 

@@ -43,7 +43,7 @@ public final class RandomDatabase {
     private final Definition definition;
     private final Schema schema;
     private final int[] valueLimits;
-    private final boolean allowsDanglingReferences;
+    private boolean allowsDanglingReferences;
     private final Map<RowKey, byte[]> rows = new LinkedHashMap<>();
     private final List<Write> writes = new ArrayList<>();
     private long version;
@@ -67,6 +67,11 @@ public final class RandomDatabase {
             }
         }
         repairReferences();
+    }
+
+    /** Makes each later transaction end without a reference to a missing parent. */
+    public void forbidDanglingReferences() {
+        allowsDanglingReferences = false;
     }
 
     /** Returns a snapshot of all rows. */

@@ -3,7 +3,6 @@ package dev.slicerelay.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.replica.Replica;
@@ -24,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConcurrentCatchUpTest {
     private static final int BATCH_COUNT = 1500;
 
-    private record Listing(String officeId, long horizon, List<RowKey> keys) {}
+    private record Listing(String officeId, long horizon, List<RowId> keys) {}
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -61,7 +60,8 @@ class ConcurrentCatchUpTest {
                 ledger,
                 officeId,
                 listing.horizon(),
-                (table, key) -> listing.keys().add(RowKey.fromKey(table, key.get())));
+                (table, key) ->
+                        listing.keys().add(RowId.fromKey(ledger.getSchema().getTable(table), key.get())));
         return isCovered ? Optional.of(listing) : Optional.empty();
     }
 }

@@ -48,21 +48,41 @@ final class FaultInjector {
         addFault(4, "local edit", (_, office) -> office.editRandomRow());
         addFault(4, "office restore", (_, office) -> {
             crashOffice(office);
-            office.restoreBackup();
+            office.database.restoreBackup();
         });
         addFault(2, "office position reset", (_, office) -> {
             crashOffice(office);
             office.database.resetPosition();
         });
-        addFault(4, "definition change", (_, _) -> source.changeDefinition());
+        addFault(
+                3,
+                "source partition",
+                (relay, _) -> relay.getInstance().feedSource().partitionUntil(chooseEnd()));
+        addFault(12, "local constraint", (_, office) -> office.addLocalConstraint());
+        addFault(2, "removal of local constraints", (_, office) -> office.database.localProgram.dropConstraints());
+        addSourceFaults(source);
+    }
+
+    private void addSourceFaults(ModelSource source) {
+        addFault(8, "definition change", (_, _) -> source.changeDefinition());
         addFault(2, "column changes during an office outage", (_, office) -> {
             crashOffice(office);
             for (int change = 0; change < 5; change++) {
-                environment.queue.scheduleAt(
-                        Math.min(endNanos, environment.chooseDeadline(1, 5000)), source::changeColumn);
+                scheduleSoon(source::changeColumn);
             }
         });
-        addFault(3, "key graph change", (_, _) -> source.replaceRules());
+        addFault(4, "graph change", (_, _) -> source.changeGraph());
+        addFault(3, "relay crash during graph changes", (relay, _) -> {
+            source.changeGraph();
+            scheduleSoon(source::changeDefinition);
+            scheduleSoon(() -> crashRelay(relay));
+        });
+        addFault(4, "move that is undone and repeated", (_, _) -> {
+            source.undoHorizons(environment.chooseInt(1, 3, 20));
+            for (int count = environment.random.nextInt(4); count > 0; count--) {
+                scheduleSoon(() -> source.undoHorizons(1));
+            }
+        });
         addFault(1, "journal rotation", (_, _) -> source.pruneJournal());
         addFault(1, "source restart", (_, _) -> source.startEpoch());
         addFault(1, "source restore", (_, _) -> {
@@ -89,9 +109,17 @@ final class FaultInjector {
         }
     }
 
-    private void crashRelay(SimulatedRelay relay) throws IOException {
+    private void scheduleSoon(Runnable task) {
+        environment.queue.scheduleAt(Math.min(endNanos, environment.chooseDeadline(50, 5000)), task);
+    }
+
+    private void crashRelay(SimulatedRelay relay) {
         relay.crash();
-        relay.disk.applyCrashFault();
+        try {
+            relay.disk.applyCrashFault();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         for (SimulatedOffice office : offices) {
             office.getConnection()
                     .filter(link -> link.relay.equals(relay))

@@ -7,6 +7,7 @@ import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.replica.Replica;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +26,8 @@ class InterruptedDeliveryTest {
             if (relay.deliveryOptions.inlineEntryCount() == DeliveryOptions.DEFAULT.inlineEntryCount()) {
                 relay.startIfStopped();
                 try (Replica replica = relay.getInstance().replica()) {
-                    interruptDelivery(environment, source, relay, directory);
+                    interruptDelivery(
+                            environment, source, relay, Files.createDirectory(directory.resolve("office" + seed)));
                     Ledger ledger = requireNonNull(replica.getContents()).ledger();
                     ledger.releaseHorizons((_, imageHorizon) ->
                             assertThat(imageHorizon).isEqualTo(ledger.getHead().horizon()));

@@ -47,11 +47,11 @@ class MissedColumnChangesTest {
 
     /** Returns the first office's row count in the last table, whose columns change most often. */
     private static long countChangedTableRows(SourceState state) {
-        int table = state.definition.schema().tables().size() - 1;
+        long tableId = state.definition.getOfficeSchema().tables().getLast().id();
         return state.getEvaluator().listOfficeIds().stream()
                 .limit(1)
                 .flatMap(officeId -> state.getSlice(officeId).keySet().stream())
-                .filter(key -> key.table() == table)
+                .filter(key -> key.tableId() == tableId)
                 .count();
     }
 }

@@ -3,26 +3,26 @@ package dev.slicerelay.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.History;
-import dev.slicerelay.closure.DerivedColumns;
+import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.rules.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** A random database with a sequence of horizons, a journal and a history of epochs. */
+/** A random database with a catalog, a sequence of horizons, a journal and a history of epochs. */
 final class ModelSource {
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Environment environment;
     private final RandomDatabase database;
+    private final Schema baseSchema;
     private final int officeTogglePercent;
 
     /** Every state in the order of creation, including those that a restore abandoned. */
@@ -32,31 +32,24 @@ final class ModelSource {
     private final List<SourceState> presentStates = new ArrayList<>();
 
     private final Map<Position, SourceState> statesByPosition = new HashMap<>();
-    private final Map<Position, Map<RowKey, byte[]>> baseRowsByPosition = new HashMap<>();
-    private final Map<Long, Variant> variantsById = new HashMap<>();
-    private Variant variant;
-    private Definition definition;
+
+    /** For each relay that is not prepared, the time of its last report. */
+    private final Map<String, Long> preparingRelays = new HashMap<>();
+
+    private ModelCatalog catalog;
     private History history = new History(Map.of(), 0);
     private long epoch;
     private long prunedHorizon;
 
-    /** The parts of a definition. {@code database} has the columns of {@code base}. */
-    private record Variant(Definition base, DerivedColumns columns) {
-        byte[] extendImage(RowKey key, byte[] image) {
-            return columns.extendImage(base.schema(), key.table(), image);
-        }
-    }
-
     ModelSource(Environment environment, int maxOffices, int maxRows) {
         this.environment = environment;
         officeTogglePercent = environment.chooseInt(0, 3, 10, 100);
-        definition = RandomDefinitions.createDefinition(environment.random);
-        variant = new Variant(definition, DerivedColumns.NONE);
-        variantsById.put(definition.id(), variant);
-        database = new RandomDatabase(
-                environment.random, definition, maxOffices, maxRows, environment.random.nextBoolean());
+        Definition base = RandomDefinitions.createDefinition(environment.random);
+        baseSchema = base.schema();
+        catalog = ModelCatalog.fromBase(environment.random, base);
+        database = new RandomDatabase(environment.random, base, maxOffices, maxRows, environment.shouldInjectFault(35));
         startEpoch();
-        appendHorizon(List.of());
+        appendHorizon();
     }
 
     SourceState getHead() {
@@ -75,64 +68,109 @@ final class ModelSource {
         return history;
     }
 
-    /** Returns the states after {@code position}, or null if a relay at that position must rebuild. */
-    @Nullable
-    List<SourceState> readJournal(Position position) {
-        boolean isCovered = history.containsPosition(position)
-                && position.horizon() >= prunedHorizon
-                && (getState(position).definition.id() == definition.id()
-                        || getState(position).definition.hasSameGraph(definition));
-        return isCovered ? presentStates.subList((int) position.horizon(), presentStates.size()) : null;
+    /** Returns the current catalog, which may be later than that of the last horizon. */
+    ModelCatalog getCatalog() {
+        return catalog;
+    }
+
+    boolean isCatalogRecorded() {
+        return catalog.equals(getHead().catalog);
+    }
+
+    /** Returns a horizon with the current catalog and rows. */
+    SourceState pinHorizon() {
+        if (!isCatalogRecorded()) {
+            appendHorizon();
+        }
+        return getHead();
+    }
+
+    boolean continuesFrom(Position position) {
+        return history.containsPosition(position) && position.horizon() >= prunedHorizon;
+    }
+
+    /** Returns up to {@code limit} states after {@code position}. */
+    List<SourceState> readJournal(Position position, int limit) throws JournalGapException {
+        if (!continuesFrom(position)) {
+            throw new JournalGapException(position);
+        }
+        int start = (int) position.horizon();
+        return List.copyOf(presentStates.subList(start, Math.min(presentStates.size(), start + limit)));
     }
 
     void commitTransaction(int statementCount) {
-        appendHorizon(database.runTransaction(statementCount, environment.shouldInjectFault(officeTogglePercent)));
+        database.runTransaction(statementCount, environment.shouldInjectFault(officeTogglePercent));
+        appendHorizon();
+    }
+
+    /** Commits the inverse of the last {@code horizonCount} horizons. A second call with 1 repeats them. */
+    void undoHorizons(int horizonCount) {
+        database.restoreRows(presentStates.get(Math.max(0, presentStates.size() - 1 - horizonCount)).baseRows);
+        appendHorizon();
+    }
+
+    /** Gives every row its parents, so that no office has a reason to hold one. */
+    void repairReferences() {
+        database.forbidDanglingReferences();
+        commitTransaction(0);
     }
 
     void pruneJournal() {
         prunedHorizon = getHead().position.horizon();
     }
 
-    /** Replaces the rules or one predicate, changes a column, or renames a table. */
+    /** Makes any one change to the rules or the schema. */
     void changeDefinition() {
-        changeDefinition(environment.random.nextInt(8));
+        switch (environment.random.nextInt(8)) {
+            case 0, 1, 2 -> changeGraph();
+            case 3, 4 -> changeColumn();
+            case 5, 6 -> setCatalog(catalog.changeName(environment.random));
+            default -> setCatalog(catalog.changeKey(environment.random));
+        }
     }
 
-    void replaceRules() {
-        changeDefinition(0);
+    /** Changes the rules or a foreign key, and possibly with them the set of replicated tables. */
+    void changeGraph() {
+        ModelCatalog changed = environment.random.nextBoolean()
+                ? catalog.changeRules(environment.random)
+                : catalog.changeForeignKey(environment.random);
+        environment.recordCoverageIf(catalog.pending != null, CoveragePoint.OVERTAKEN_DEFINITION);
+        setCatalog(environment.random.nextInt(5) == 0 ? changed.activatePending() : changed);
     }
 
     void changeColumn() {
-        changeDefinition(3);
+        long version = getHead().baseRows.entrySet().stream()
+                .mapToLong(row -> new RowReader(
+                                baseSchema.getTable(row.getKey().table()).columns())
+                        .wrap(row.getValue())
+                        .getLong(RandomDefinitions.VERSION_COLUMN))
+                .max()
+                .orElse(0);
+        setCatalog(catalog.changeColumn(environment.random, version));
     }
 
-    private void changeDefinition(int choice) {
-        Schema schema = variant.base().schema();
-        List<Rule> rules = variant.base().rules();
-        DerivedColumns columns = variant.columns();
-        if (choice == 0) {
-            rules = RandomDefinitions.createRules(environment.random, schema);
-        } else if (choice < 3) {
-            rules = RandomDefinitions.changeFilter(environment.random, rules);
-        } else if (choice < 7) {
-            columns = columns.changeColumn(environment.random, schema.tables().size());
-        } else {
-            List<Table> tables = new ArrayList<>(schema.tables());
-            Table last = tables.removeLast();
-            tables.add(new Table(
-                    last.id(),
-                    last.namespace(),
-                    last.name() + "x",
-                    last.columns(),
-                    last.keyColumns(),
-                    last.uniqueKeys(),
-                    last.indexes()));
-            schema = new Schema(schema.catalogId(), tables, schema.foreignKeys());
+    private void setCatalog(ModelCatalog changed) {
+        catalog = changed;
+        environment.traceEvent(
+                changed.active.definition.id(),
+                () -> "source has " + changed.active.definition + ", pending " + changed.pending);
+        if (environment.random.nextBoolean()) {
+            commitTransaction(environment.random.nextInt(3));
         }
-        variant = new Variant(new Definition(environment.random.nextLong(), schema, 0, true, rules), columns);
-        definition = columns.extendDefinition(variant.base());
-        variantsById.put(definition.id(), variant);
-        commitTransaction(environment.random.nextInt(3));
+    }
+
+    /** Returns whether every relay that still reports is prepared. */
+    boolean reportPreparation(String relayName, boolean isPrepared) {
+        long nowNanos = environment.queue.getNanos();
+        preparingRelays.compute(relayName, (_, _) -> isPrepared ? null : nowNanos);
+        preparingRelays.values().removeIf(reportNanos -> nowNanos - reportNanos > REPORT_TIMEOUT_NANOS);
+        return preparingRelays.isEmpty();
+    }
+
+    void activateDefinition(long definitionId) {
+        if (catalog.pending != null && catalog.pending.id() == definitionId) {
+            setCatalog(catalog.activatePending());
+        }
     }
 
     /** Models a restart of the source server. */
@@ -143,13 +181,16 @@ final class ModelSource {
         history = new History(lastHorizons, history.acceptedMicros());
     }
 
+    long getEpoch() {
+        return epoch;
+    }
+
     /** Returns to an earlier horizon. The following horizons reuse the abandoned numbers. */
     void restoreBackup() {
         int keptCount = Math.max(1, presentStates.size() - environment.random.nextInt(20));
         presentStates.subList(keptCount, presentStates.size()).clear();
-        definition = getHead().definition;
-        variant = requireNonNull(variantsById.get(definition.id()));
-        database.restoreRows(requireNonNull(baseRowsByPosition.get(getHead().position)));
+        catalog = getHead().catalog;
+        database.restoreRows(getHead().baseRows);
         prunedHorizon = Math.min(prunedHorizon, keptCount);
         startEpoch();
         commitTransaction(1);
@@ -159,18 +200,10 @@ final class ModelSource {
         history = new History(history.lastHorizons(), getMicros());
     }
 
-    private void appendHorizon(List<RandomDatabase.Write> writes) {
+    private void appendHorizon() {
         Position position = new Position(epoch, presentStates.size() + 1L, getMicros());
-        baseRowsByPosition.put(position, database.copyRows());
-        Map<RowKey, byte[]> rows = database.copyRows();
-        rows.replaceAll(variant::extendImage);
-        List<RandomDatabase.Write> extendedWrites = writes.stream()
-                .map(write -> write.image() == null
-                        ? write
-                        : new RandomDatabase.Write(write.key(), variant.extendImage(write.key(), write.image())))
-                .toList();
         SourceState state =
-                new SourceState(presentStates.isEmpty() ? null : getHead(), position, definition, rows, extendedWrites);
+                new SourceState(presentStates.isEmpty() ? null : getHead(), position, catalog, database.copyRows());
         issuedStates.add(state);
         presentStates.add(state);
         statesByPosition.put(position, state);

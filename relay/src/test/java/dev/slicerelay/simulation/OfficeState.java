@@ -1,17 +1,72 @@
 package dev.slicerelay.simulation;
 
-import dev.slicerelay.closure.RowKey;
+import dev.slicerelay.closure.RandomDefinitions;
+import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The committed content of an office database.
  *
- * @param editedKeys the rows that a local program has changed and that no delivery has repaired since
+ * @param storedRows the rows in its replicated tables
+ * @param rows {@code storedRows}, as they would be if every parked, held and retained change were applied
+ * @param orphans the stored rows that reference a missing parent
  */
-record OfficeState(Position position, @Nullable Schema schema, Map<RowKey, byte[]> rows, Set<RowKey> editedKeys) {
-    static final OfficeState EMPTY = new OfficeState(Position.NONE, null, Map.of(), Set.of());
+record OfficeState(
+        Position position,
+        Schema schema,
+        Map<RowId, byte[]> storedRows,
+        Map<RowId, byte[]> rows,
+        Map<RowId, ExceptionEntry.State> exceptions,
+        Set<RowId> orphans) {
+    static final OfficeState EMPTY =
+            new OfficeState(Position.NONE, new Schema(0, List.of(), List.of()), Map.of(), Map.of(), Map.of(), Set.of());
+
+    /** Returns the number of the source's write that row {@code id} of {@code images} comes from. */
+    Optional<Object> findVersion(Map<RowId, byte[]> images, RowId id) {
+        return Optional.ofNullable(images.get(id)).map(image -> {
+            Table table = Images.findTable(schema, id.tableId()).orElseThrow();
+            return Images.readValue(new RowReader(table.columns()).wrap(image), findVersionColumn(table));
+        });
+    }
+
+    @Override
+    public String toString() {
+        return position + " "
+                + Stream.concat(storedRows.keySet().stream(), exceptions.keySet().stream())
+                        .distinct()
+                        .map(id -> id + "=" + formatRow(id, storedRows)
+                                + (exceptions.containsKey(id)
+                                        ? " " + exceptions.get(id) + " " + formatRow(id, rows)
+                                        : ""))
+                        .collect(Collectors.joining("; "));
+    }
+
+    private String formatRow(RowId id, Map<RowId, byte[]> images) {
+        byte[] image = images.get(id);
+        if (image == null) {
+            return "absent";
+        }
+        Row row = new RowReader(
+                        Images.findTable(schema, id.tableId()).orElseThrow().columns())
+                .wrap(image);
+        return IntStream.range(0, row.getColumnCount())
+                .mapToObj(column -> String.valueOf(Images.readValue(row, column)))
+                .toList()
+                .toString();
+    }
+
+    static int findVersionColumn(Table table) {
+        return Images.findColumn(table, RandomDefinitions.VERSION_COLUMN + 1);
+    }
 }

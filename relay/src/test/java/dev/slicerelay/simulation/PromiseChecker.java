@@ -1,123 +1,145 @@
 package dev.slicerelay.simulation;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.slicerelay.closure.ReferenceEvaluator;
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.Message;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Operation;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Checks what one office receives and commits against the states that the source really had. */
+/** Checks what one office commits against the states that the source really had. */
 final class PromiseChecker {
+    final WireChecker wire;
+
     private final Environment environment;
     private final ModelSource source;
     private final String officeId;
 
-    /** The keys that the office has held or received since its last commit. */
-    private final Set<RowKey> knownKeys = new HashSet<>();
+    /** The rows that a local program has changed and that no delivery has repaired since. */
+    private final Set<RowId> editedRows = new HashSet<>();
 
-    private int connectionStateIndex;
-
-    private boolean isResumable;
-    private @Nullable Schema connectionSchema;
+    private boolean wasEverEdited;
 
     PromiseChecker(Environment environment, ModelSource source, String officeId) {
         this.environment = environment;
         this.source = source;
         this.officeId = officeId;
+        wire = new WireChecker(environment, source, officeId);
     }
 
-    void recordConnection() {
-        connectionStateIndex = source.getIssuedStates().size() - 1;
+    /** Must precede the replacement of the office's database. */
+    void recordHeldRows(OfficeState state) {
+        wire.addKnownRows(state.rows().keySet());
+        wire.addKnownRows(state.storedRows().keySet());
     }
 
-    /** Must precede a change of the office's rows that is no delivery. */
-    void recordHeldKeys(OfficeState state) {
-        knownKeys.addAll(state.rows().keySet());
+    void recordEdits(Set<RowId> rows) {
+        environment.traceEvent(rows.hashCode(), () -> "office " + officeId + " edits " + rows);
+        editedRows.addAll(rows);
+        wire.addKnownRows(rows);
+        wasEverEdited |= !rows.isEmpty();
     }
 
-    /** P6: no value, and no key that the office does not know, is from outside a slice as new as the connection. */
-    void checkMessage(OfficeState state, Message message) {
-        if (message instanceof Message.Welcome welcome) {
-            connectionSchema = welcome.schema() == null ? state.schema() : welcome.schema();
-        } else if (message instanceof Message.NewSchema next) {
-            connectionSchema = next.schema();
-        } else if (message instanceof Message.Commit commit) {
-            requirePromise(
-                    source.getState(commit.to()).definition.schema().equals(connectionSchema),
-                    () -> "P2: the schema of the connection is not that of " + commit.to());
-        } else if (message instanceof Message.Begin begin) {
-            isResumable = begin.transferId() != 0;
-            environment.recordCoverageIf(begin.firstChunkIndex() > 0, CoveragePoint.RESUMED_TRANSFER);
-        } else if (message instanceof Message.Chunk chunk) {
-            for (RowChange change : RowChange.decodeChunk(requireNonNull(connectionSchema), chunk)) {
-                RowKey key = change.key();
-                environment.traceEvent(
-                        key.hashCode(), () -> "office " + officeId + " receives " + change.operation() + " " + key);
-                boolean isKnownKey = change.operation() == Operation.DELETE
-                        && (state.rows().containsKey(key)
-                                || state.editedKeys().contains(key)
-                                || knownKeys.contains(key));
-                requirePromise(isKnownKey || isInRecentSlice(change), () -> "P6: received " + change);
-                knownKeys.add(key);
-            }
-        } else if (message instanceof Message.Rejection rejection
-                && rejection.reason() == Message.Rejection.Reason.FOREIGN_HISTORY) {
-            requirePromise(!source.getHistory().containsPosition(state.position()), () -> "P3: " + rejection);
-            environment.recordCoverage(CoveragePoint.FOREIGN_HISTORY_REJECTED);
-        }
+    Set<RowId> copyEditedRows() {
+        return Set.copyOf(editedRows);
     }
 
-    private boolean isInRecentSlice(RowChange change) {
-        List<SourceState> states = source.getIssuedStates();
-        return states.subList(connectionStateIndex, states.size()).reversed().stream()
-                .map(state -> state.getSlice(officeId).get(change.key()))
-                .anyMatch(image ->
-                        change.operation() == Operation.DELETE ? image != null : Arrays.equals(image, change.image()));
+    boolean wasEverEdited() {
+        return wasEverEdited;
     }
 
-    /** Checks P1, P2 and P4 for a commit, and returns the locally edited rows that still differ from the slice. */
-    Set<RowKey> checkDelivery(OfficeState before, List<RowChange> changes, Position to, Map<RowKey, byte[]> rows) {
-        SourceState target = source.getState(to);
-        Set<RowKey> differences = findDifferences(rows, target.getSlice(officeId));
+    /** Checks P1, P2, P4 and P5 for the commit of a delivery. */
+    void checkDelivery(OfficeState before, List<RowChange> changes, OfficeState after, boolean hasLocalConstraints) {
+        SourceState target = source.getState(after.position());
+        Set<RowId> differences = Images.findDifferences(after.rows(), target.getSlice(officeId));
         requirePromise(
-                before.editedKeys().containsAll(differences),
-                () -> "P2, P4: from " + before.position() + " to " + to + ", these rows differ: " + differences);
-        if (!changes.isEmpty() && differences.isEmpty()) {
-            Set<RowKey> orphans = new ReferenceEvaluator(target.definition, rows)
-                    .getDanglingReferences()
-                    .keySet();
-            requirePromise(
-                    target.getEvaluator().getDanglingReferences().keySet().containsAll(orphans),
-                    () -> "P1: orphans " + orphans);
-        }
+                editedRows.containsAll(differences),
+                () -> "P2, P4: from " + before.position() + " to " + after.position() + ", these rows differ: "
+                        + differences);
+        checkStoredRows(before, changes, after);
+        boolean mayRefuse = hasLocalConstraints
+                || !editedRows.isEmpty()
+                || !before.exceptions().isEmpty()
+                || target.hasDanglingReference(officeId);
+        requirePromise(mayRefuse || after.exceptions().isEmpty(), () -> "P5: nothing explains " + after.exceptions());
         if (!before.position().equals(Position.NONE)) {
             checkTransition(source.getState(before.position()), target);
         }
-        checkNetChange(before, changes);
+        checkNetChange(before, changes, after.schema());
         environment.recordCoverageIf(
-                changes.stream().anyMatch(change -> before.editedKeys().contains(change.key()))
-                        && to.equals(before.position()),
+                changes.stream().anyMatch(change -> editedRows.contains(change.id()))
+                        && after.position().equals(before.position()),
                 CoveragePoint.REPAIRED_LOCAL_EDIT);
-        knownKeys.clear();
-        return differences;
+        environment.recordCoverageIf(
+                !before.exceptions().isEmpty() && !before.schema().equals(after.schema()),
+                CoveragePoint.MIGRATION_WITH_EXCEPTIONS);
+        editedRows.removeIf(
+                id -> !differences.contains(id) && !after.exceptions().containsKey(id));
+        wire.recordCommit(before, after.schema());
+        wire.addKnownRows(editedRows);
     }
 
-    boolean isGraphChange(Position from, Position to) {
-        return !from.equals(Position.NONE)
-                && !source.getState(from).definition.hasSameGraph(source.getState(to).definition);
+    /** P4, P5: a retry only applies parked, held and retained changes. */
+    void checkRetry(OfficeState before, OfficeState after) {
+        Set<RowId> differences = Images.findDifferences(before.rows(), after.rows());
+        requirePromise(editedRows.containsAll(differences), () -> "P4, P5: a retry changed " + differences);
+        checkStoredRows(before, List.of(), after);
+        environment.recordCoverageIf(
+                after.exceptions().size() < before.exceptions().size(), CoveragePoint.SUCCESSFUL_RETRY);
+    }
+
+    /** P1 and P2 for the tables that a reader sees. Only a local program may create an orphan, or a migration that lists it. */
+    private void checkStoredRows(OfficeState before, List<RowChange> changes, OfficeState after) {
+
+        boolean isMigration = !before.schema().equals(after.schema());
+        for (RowId orphan : after.orphans()) {
+            requirePromise(
+                    before.orphans().contains(orphan)
+                            || (isMigration && after.exceptions().containsKey(orphan)),
+                    () -> "P1: " + orphan + " is an orphan at " + after.position());
+        }
+        after.exceptions().forEach((id, state) -> {
+            Optional<Object> version = after.findVersion(after.storedRows(), id);
+            boolean isNewTable = Images.findTable(before.schema(), id.tableId()).isEmpty();
+            // A resumed transfer may have two versions of a row, of which only the second is refused.
+            requirePromise(
+                    version.isEmpty()
+                            || isNewTable
+                            || version.equals(before.findVersion(before.storedRows(), id))
+                            || version.equals(before.findVersion(before.rows(), id))
+                            || changes.stream()
+                                            .filter(change -> change.id().equals(id))
+                                            .count()
+                                    > 1,
+                    () -> "P2, P5: " + id + " is " + state + ", but has changed at " + after.position());
+            environment.recordCoverage(
+                    switch (state) {
+                        case PARKED -> CoveragePoint.PARKED_ROW;
+                        case HELD -> CoveragePoint.HELD_ROW;
+                        case RETAINED -> CoveragePoint.RETAINED_ROW;
+                    });
+        });
+    }
+
+    void recordDeliveryWithoutComparison(OfficeState before, OfficeState after) {
+        if (before.rows().isEmpty() || before.position().equals(Position.NONE)) {
+            return;
+        }
+        for (Table table : after.schema().tables()) {
+            Images.findTable(before.schema(), table.id())
+                    .ifPresent(previous -> environment.recordCoverageIf(
+                            !previous.hasSameLayout(table), CoveragePoint.COLUMN_CHANGE_WITHOUT_COMPARISON));
+        }
+        environment.recordCoverageIf(
+                !source.getState(before.position())
+                        .catalog
+                        .hasSameActiveRules(source.getState(after.position()).catalog),
+                CoveragePoint.GRAPH_CHANGE_WITHOUT_COMPARISON);
     }
 
     /** P2: an office moves only forward in one history, unless an operator has accepted another. */
@@ -138,48 +160,62 @@ final class PromiseChecker {
     }
 
     /** A delivery that cannot resume names each key once, in dependency order, with the right operation. */
-    private void checkNetChange(OfficeState before, List<RowChange> changes) {
-        boolean repeatsKey = changes.stream().map(RowChange::key).distinct().count() < changes.size();
+    private void checkNetChange(OfficeState before, List<RowChange> changes, Schema schema) {
+        boolean repeatsKey = changes.stream().map(RowChange::id).distinct().count() < changes.size();
         environment.recordCoverageIf(repeatsKey, CoveragePoint.RESUMED_TRANSFER_WITH_REPEATED_KEY);
-        if (isResumable) {
+        if (wire.isResumable()) {
             return;
         }
         requirePromise(!repeatsKey, () -> "a delivery repeats a key: " + changes);
+        boolean isMigration = !before.schema().equals(schema);
         int previousOrder = 0;
         for (RowChange change : changes) {
-            int order = change.operation() == Operation.DELETE
-                    ? Integer.MAX_VALUE - change.key().table()
-                    : change.key().table();
-            boolean isExpected = before.rows().containsKey(change.key()) == (change.operation() != Operation.INSERT);
+            int order = change.operation() == Operation.DELETE ? Integer.MAX_VALUE - change.table() : change.table();
+            boolean isExpected = before.rows().containsKey(change.id()) == (change.operation() != Operation.INSERT);
             requirePromise(order >= previousOrder, () -> "out of order: " + change);
             requirePromise(
-                    isExpected || before.editedKeys().contains(change.key()), () -> "wrong operation: " + change);
+                    isExpected
+                            || editedRows.contains(change.id())
+                            || (isMigration
+                                    && mayMigrationReplace(before, schema.getTable(change.table()), change.id())),
+                    () -> "wrong operation: " + change);
             previousOrder = order;
         }
+    }
+
+    /** A migration may discard an exception or all rows under another key, and a new table may inherit rows by its name. */
+    private static boolean mayMigrationReplace(OfficeState before, Table table, RowId id) {
+        return before.exceptions().containsKey(id)
+                || Images.findTable(before.schema(), table.id())
+                        .map(previous -> !Images.hasSameKey(previous, table))
+                        .orElseGet(() -> before.schema().tables().stream()
+                                .anyMatch(previous -> previous.name().equals(table.name())));
     }
 
     /** A relay that calls the office current at a horizon, as the wait command reports, must be right. */
     void checkStatus(SessionStatus status) {
         Position applied = status.report().position();
         if (!status.current().equals(Position.NONE) && !status.current().equals(applied)) {
-            Set<RowKey> differences = findDifferences(
+            Set<RowId> differences = Images.findDifferences(
                     source.getState(applied).getSlice(officeId),
                     source.getState(status.current()).getSlice(officeId));
             requirePromise(differences.isEmpty(), () -> "P4: " + status + " skips " + differences);
         }
     }
 
-    /** P3: returns whether the office holds exactly its slice at the source's last horizon. */
-    boolean isConverged(OfficeState state) {
-        return state.position().equals(source.getHead().position)
-                && findDifferences(state.rows(), source.getHead().getSlice(officeId))
-                        .isEmpty();
+    /** P5: an acknowledgement reports every exception. */
+    void checkAcknowledgement(OfficeState state, OfficeReport report) {
+        requirePromise(
+                report.countExceptions() >= state.exceptions().size(),
+                () -> "P5: " + report + " omits some of " + state.exceptions());
     }
 
-    private static Set<RowKey> findDifferences(Map<RowKey, byte[]> actual, Map<RowKey, byte[]> expected) {
-        return Stream.concat(actual.keySet().stream(), expected.keySet().stream())
-                .filter(key -> !Arrays.equals(actual.get(key), expected.get(key)))
-                .collect(Collectors.toSet());
+    /** P3: returns whether the office's tables hold exactly its slice at the source's last horizon. */
+    boolean isConverged(OfficeState state) {
+        return state.position().equals(source.getHead().position)
+                && state.exceptions().isEmpty()
+                && Images.findDifferences(state.storedRows(), source.getHead().getSlice(officeId))
+                        .isEmpty();
     }
 
     private void requirePromise(boolean isKept, Supplier<String> violation) {

@@ -30,8 +30,9 @@ class RoutineAuditTest {
         try (Replica _ = relay.getInstance().replica()) {
             office.startIfStopped();
             environment.queue.runFor(Duration.ofSeconds(30));
-            office.database.editRowUnnoticed(
-                    office.database.getState().rows().keySet().iterator().next(), null);
+            office.database.hideAuditRequests();
+            office.chooseStoredRow(
+                    (table, image) -> office.database.editRows(program -> program.deleteRow(table, image)));
 
             List<Boolean> isExact = new ArrayList<>();
             for (int connection = 0; connection < 5; connection++) {

@@ -1,6 +1,7 @@
 package dev.slicerelay.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.delivery.Grant;
 import dev.slicerelay.delivery.Link;
@@ -30,7 +31,7 @@ final class SimulatedConnection {
     private final int sendBufferBytes;
     private final List<Message> unflushedMessages = new ArrayList<>();
     private Link.@Nullable Listener listener;
-    private Replica.@Nullable Contents welcomingContents;
+    private final int openedRebuildCount;
     private boolean isRelayEndClosed;
 
     SimulatedConnection(Environment environment, SimulatedOffice office, SimulatedRelay relay) {
@@ -38,7 +39,7 @@ final class SimulatedConnection {
         this.office = office;
         this.relay = relay;
         officeProcess = office.getProcess();
-        instance = relay.getInstance();
+        instance = relay.getInstance(); openedRebuildCount = instance.interceptor().getRebuildCount();
         relayThread = instance.process().createThread(environment.chooseInt(1, 30));
         toOffice = new Pipe(environment, officeProcess);
         toRelay = new Pipe(environment, instance.process());
@@ -77,7 +78,12 @@ final class SimulatedConnection {
         if (isRelayEndClosed) {
             return;
         }
-        if (listener == null) {
+        if (message instanceof Message.Hello hello
+                && hello.relayId() != Message.Hello.ANY_RELAY
+                && hello.relayId() != instance.hub().getRelayId()) {
+            relayEnd.send(new Message.Rejection(Message.Rejection.Reason.OTHER_RELAY, "another relay process"));
+            relayEnd.close();
+        } else if (listener == null) {
             listener = instance.hub().openSession((Message.Hello) message, Grant.UNRESTRICTED, relayEnd);
         } else if (message instanceof Message.Ack && environment.shouldInjectFault(3)) {
             environment.recordCoverage(CoveragePoint.LOST_ACKNOWLEDGEMENT);
@@ -87,12 +93,11 @@ final class SimulatedConnection {
         }
     }
 
-    /** A session turns each exception into a rejection, which would hide a bug behind a reconnect. */
+    /** A session turns each exception into a rejection, which would hide a bug. A definition change must end no session. */
     private void checkRejection(Message.Rejection rejection) {
         boolean isFailure = rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR
-                || rejection.detail().contains("could not prepare");
-        boolean isStoreClosed = welcomingContents != null
-                && !welcomingContents.equals(instance.replica().getContents());
+                || rejection.detail().contains("could not prepare") || rejection.detail().contains("its store");
+        boolean isStoreClosed = openedRebuildCount != instance.interceptor().getRebuildCount() || !instance.process().isAlive();
         if (isFailure && !isStoreClosed && !relay.disk.mayBeDamaged()) {
             throw new AssertionError(relay.name + " failed for office " + office.id + " without a fault: " + rejection);
         }
@@ -101,6 +106,14 @@ final class SimulatedConnection {
     private final class OfficeEnd implements RelayLink {
         @Override
         public void send(Message message) {
+            if (message instanceof Message.Ack ack) {
+                office.checker.checkAcknowledgement(office.database.getState(), ack.report());
+            } else if (message instanceof Message.Hello hello) {
+                // An office also turns each exception into a reconnect.
+                assertThat(hello.report().error())
+                        .as("the error of office %s", office.id)
+                        .matches(office.database::isExpectedError);
+            }
             transmitMessage(toRelay, message, SimulatedConnection.this::receiveAtRelay);
         }
 
@@ -131,8 +144,6 @@ final class SimulatedConnection {
         public void send(Message message) {
             if (message instanceof Message.Rejection rejection) {
                 checkRejection(rejection);
-            } else if (message instanceof Message.Welcome || message instanceof Message.NewSchema) {
-                welcomingContents = instance.replica().getContents();
             }
             if (!isRelayEndClosed) {
                 unflushedMessages.add(message);

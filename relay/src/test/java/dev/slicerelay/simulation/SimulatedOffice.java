@@ -2,16 +2,20 @@ package dev.slicerelay.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.office.AppliedDelivery;
 import dev.slicerelay.office.OfficeSession;
 import dev.slicerelay.office.RejectedException;
+import dev.slicerelay.office.RelaySelector;
+import dev.slicerelay.office.RelaySelector.DisconnectCause;
 import dev.slicerelay.office.Spool;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Token;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,26 +25,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Drives the production {@link OfficeSession}. It chooses relays at random, which covers every failover policy. */
+/** Drives the production {@link OfficeSession}, {@link RelaySelector} and SQLite database. */
 final class SimulatedOffice implements OfficeSession.Listener {
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     final String id;
     final PromiseChecker checker;
-    final ModelOfficeDatabase database;
+    final CheckedOfficeDatabase database;
     private final Environment environment;
     private final ModelSource source;
-    private final List<SimulatedRelay> relays;
+    private final SimulatedNetwork network;
     private final Path spoolDirectory;
     private final int spoolMemoryBytes;
     private final int chunkDropPercent;
     private SimulatedProcess process;
     private @Nullable OfficeSession session;
+    private @Nullable RelaySelector selector;
     private @Nullable SimulatedConnection connection;
+    private long nextAttemptMillis;
     private SimulatedRelay relay;
-    private long lastMessageNanos;
+    private long lastMessageMillis;
     private Position deliveryStart = Position.NONE;
 
     /** The inspection of the last query, unless that was its first. */
@@ -50,12 +56,11 @@ final class SimulatedOffice implements OfficeSession.Listener {
             Environment environment, ModelSource source, List<SimulatedRelay> relays, String id, Path spoolDirectory) {
         this.environment = environment;
         this.source = source;
-        this.relays = relays;
+        network = new SimulatedNetwork(environment, relays);
         this.id = id;
         this.spoolDirectory = spoolDirectory;
         checker = new PromiseChecker(environment, source, id);
-        database = new ModelOfficeDatabase(
-                environment, checker, source.getHead().definition.schema());
+        database = new CheckedOfficeDatabase(environment, checker, id, spoolDirectory.resolve("office" + id));
         spoolMemoryBytes = environment.chooseInt(1000, 1 << 20, 1 << 20);
         chunkDropPercent = environment.chooseInt(0, 1, 10);
         relay = environment.chooseElement(relays);
@@ -82,16 +87,22 @@ final class SimulatedOffice implements OfficeSession.Listener {
             return;
         }
         process = new SimulatedProcess(environment);
-        database.requestAudit();
+        database.open();
         session = new OfficeSession(
                 database,
                 new Spool(spoolDirectory, spoolMemoryBytes),
                 new OfficeSession.Environment(
-                        () -> TimeUnit.NANOSECONDS.toMillis(environment.queue.getNanos()),
+                        this::getNowMillis,
                         InstantSource.fixed(Instant.EPOCH),
                         process.createThread(environment.chooseInt(1, 1000))),
                 this);
-        process.repeatTask(200, Message.Heartbeat.INTERVAL_MILLIS, this::runTimers);
+        selector = new RelaySelector(id, network.listAddresses(), session, this::getNowMillis, environment.random);
+        nextAttemptMillis = 0;
+        process.repeatTask(100, 250, this::runTimers);
+        process.repeatTask(
+                200,
+                Message.Heartbeat.INTERVAL_MILLIS,
+                () -> getConnection().ifPresent(open -> open.officeEnd.send(new Message.Heartbeat(true))));
     }
 
     void crash() {
@@ -100,78 +111,114 @@ final class SimulatedOffice implements OfficeSession.Listener {
         if (session != null) {
             session.close();
         }
+        database.close();
         session = null;
         connection = null;
     }
 
-    void restoreBackup() {
-        checker.recordHeldKeys(database.getState());
-        database.restoreBackup();
-    }
-
     /** Deletes a row, or writes any version of any row that the source has had. */
     void editRandomRow() {
-        OfficeState state = database.getState();
+        if (environment.random.nextInt(3) == 0) {
+            chooseStoredRow((table, image) -> database.editRows(program -> program.deleteRow(table, image)));
+            return;
+        }
         SourceState sourceState = environment.chooseElement(source.getIssuedStates());
-        Map<RowKey, byte[]> sourceRows = ModelOfficeDatabase.migrateRows(
-                sourceState.rows, sourceState.definition.schema(), database.getLocalSchema());
-        List<RowKey> keys = List.copyOf((environment.random.nextBoolean() ? state.rows() : sourceRows).keySet());
-        if (!keys.isEmpty()) {
-            RowKey key = environment.chooseElement(keys);
-            environment.traceEvent("office " + id + " edits " + key);
-            database.editRow(key, environment.random.nextInt(3) == 0 ? null : sourceRows.get(key));
+        Schema schema = sourceState.definition.getOfficeSchema();
+        int index = environment.random.nextInt(schema.tables().size());
+        List<byte[]> images = sourceState.listImages(index);
+        Images.findTable(database.getState().schema(), schema.getTable(index).id())
+                .filter(_ -> !images.isEmpty())
+                .ifPresent(table -> database.editRows(
+                        program -> program.writeRow(table, schema.getTable(index), environment.chooseElement(images))));
+    }
+
+    /** Adds a trigger that refuses changes, or a local row that references a replicated one. */
+    void addLocalConstraint() {
+        chooseStoredRow(
+                environment.random.nextInt(3) == 0
+                        ? database.localProgram::addChild
+                        : (table, _) -> database.localProgram.addRefusal(table));
+    }
+
+    /** Passes a random stored row to {@code consumer}, if there is one. */
+    void chooseStoredRow(BiConsumer<Table, byte[]> consumer) {
+        OfficeState state = database.getState();
+        if (!state.storedRows().isEmpty()) {
+            Map.Entry<RowId, byte[]> row =
+                    environment.chooseElement(List.copyOf(state.storedRows().entrySet()));
+            consumer.accept(
+                    Images.findTable(state.schema(), row.getKey().tableId()).orElseThrow(), row.getValue());
         }
     }
 
     void receiveMessage(SimulatedConnection sender, Message message) {
-        lastMessageNanos = environment.queue.getNanos();
-        checker.checkMessage(database.getState(), message);
+        long elapsedMillis = getNowMillis() - lastMessageMillis;
+        lastMessageMillis = getNowMillis();
+        checker.wire.checkMessage(database.getState(), message);
         recordMessageCoverage(message);
         try {
             requireNonNull(session).onMessage(message);
-        } catch (RejectedException | OfficeDatabaseException e) {
-            disconnectFrom(sender);
+            requireNonNull(selector).onMessage(message, elapsedMillis);
+        } catch (RejectedException e) {
+            disconnectFrom(sender, DisconnectCause.fromRejection(e));
+        } catch (OfficeDatabaseException _) {
+            disconnectFrom(sender, DisconnectCause.LOCAL_FAILURE);
         }
-        if (message.equals(new Message.Heartbeat(false)) && environment.random.nextInt(4) == 0) {
-            disconnectFrom(sender);
-        } else if ((message instanceof Message.Chunk || message instanceof Message.InventoryRequest)
+        if ((message instanceof Message.Chunk || message instanceof Message.InventoryRequest)
                 && environment.shouldInjectFault(chunkDropPercent)) {
             sender.dropConnection();
         }
     }
 
     void disconnectFrom(SimulatedConnection closed) {
+        disconnectFrom(closed, DisconnectCause.LINK_FAILURE);
+    }
+
+    private void disconnectFrom(SimulatedConnection closed, DisconnectCause cause) {
         if (closed.equals(connection)) {
             closed.officeEnd.close();
             connection = null;
-            requireNonNull(session).onDisconnected();
+            nextAttemptMillis = requireNonNull(selector).onDisconnected(cause);
         }
     }
 
     private void runTimers() {
-        OfficeSession running = requireNonNull(session);
-        running.runTimers();
+        requireNonNull(session).runTimers();
         findStatus().ifPresent(checker::checkStatus);
-        if (connection == null) {
-            connectToRelay(running);
-        } else if (environment.queue.getNanos() - lastMessageNanos > SILENCE_TIMEOUT_NANOS) {
-            disconnectFrom(connection);
-        } else {
-            connection.officeEnd.send(new Message.Heartbeat(true));
+        getConnection().ifPresent(this::checkRelay);
+        if (connection == null && getNowMillis() >= nextAttemptMillis) {
+            connectToRelay(requireNonNull(selector));
         }
     }
 
-    private void connectToRelay(OfficeSession running) {
-        if (environment.random.nextInt(running.hasResumableWork() ? 8 : 2) == 0
-                || !relay.getInstance().process().isAlive()) {
-            relay = environment.chooseElement(relays);
+    private void checkRelay(SimulatedConnection open) {
+        try {
+            if (requireNonNull(selector).shouldMove(getNowMillis() - lastMessageMillis)) {
+                environment.recordCoverage(CoveragePoint.FAILOVER);
+                disconnectFrom(open, DisconnectCause.MOVED);
+            }
+        } catch (SocketTimeoutException _) {
+            disconnectFrom(open);
         }
-        if (relay.getInstance().process().isAlive()) {
-            connection = new SimulatedConnection(environment, this, relay);
-            lastMessageNanos = environment.queue.getNanos();
-            checker.recordConnection();
-            running.onConnected(connection.officeEnd, id, new byte[0], Message.Hello.ANY_RELAY);
+    }
+
+    private void connectToRelay(RelaySelector relaySelector) {
+        RelaySelector.Attempt attempt = relaySelector.startAttempt();
+        Optional<SimulatedNetwork.Route> route = network.findRoute(attempt.candidates(), attempt.sticky(), _ -> true);
+        if (route.isEmpty()) {
+            nextAttemptMillis = relaySelector.onUnreachable();
+            return;
         }
+        relay = route.get().relay();
+        connection = new SimulatedConnection(environment, this, relay);
+        lastMessageMillis = getNowMillis();
+        checker.wire.recordConnection();
+        relaySelector.onConnected(route.get().address(), network);
+        requireNonNull(session).onConnected(connection.officeEnd, id, new byte[0], relaySelector.getRequiredRelayId());
+    }
+
+    private long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(environment.queue.getNanos());
     }
 
     private void recordMessageCoverage(Message message) {
@@ -193,7 +240,7 @@ final class SimulatedOffice implements OfficeSession.Listener {
             environment.recordCoverageIf(
                     request.query().scopes().getFirst().splitBits() == 0
                             && request.query().scopes().size()
-                                    < database.getLocalSchema().tables().size(),
+                                    < database.getState().schema().tables().size(),
                     CoveragePoint.PARTIAL_RECONCILIATION);
         }
     }

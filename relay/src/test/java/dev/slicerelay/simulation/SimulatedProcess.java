@@ -19,6 +19,10 @@ final class SimulatedProcess {
         return isAlive;
     }
 
+    boolean isResponsive() {
+        return isAlive && environment.queue.getNanos() >= pausedUntilNanos;
+    }
+
     void kill() {
         isAlive = false;
     }
@@ -59,7 +63,7 @@ final class SimulatedProcess {
     }
 
     private void runDueTasks() {
-        while (isAlive && environment.queue.getNanos() >= pausedUntilNanos && !dueTasks.isEmpty()) {
+        while (isResponsive() && !dueTasks.isEmpty()) {
             dueTasks.remove().run();
         }
     }

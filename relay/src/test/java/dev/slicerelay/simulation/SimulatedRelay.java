@@ -1,29 +1,23 @@
 package dev.slicerelay.simulation;
 
-import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.delivery.DeliveryRuntime;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.LedgerOptions;
-import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.replica.ChangeFeed;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
-/** The production {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
+/** The production {@link ChangeFeed}, {@link Replica} and {@link DeliveryHub} with random small limits, fed from the model source. */
 final class SimulatedRelay {
     /** Leaves the window about one batch. */
     static final int MIN_MEMORY_BYTES = 2_400;
@@ -35,13 +29,19 @@ final class SimulatedRelay {
     private final Environment environment;
     private final ModelSource source;
     private Instance instance;
-    private Position position = Position.NONE;
+
     private long openedHorizon;
     private boolean wasRebuilt;
     private boolean isPolling = true;
 
     /** The state that a crash loses. */
-    record Instance(SimulatedProcess process, DeliveryHub hub, Replica replica) {}
+    record Instance(
+            SimulatedProcess process,
+            DeliveryHub hub,
+            Replica replica,
+            ModelFeedSource feedSource,
+            SinkInterceptor interceptor,
+            ChangeFeed feed) {}
 
     SimulatedRelay(Environment environment, ModelSource source, String name, Path directory) throws IOException {
         this.environment = environment;
@@ -91,36 +91,54 @@ final class SimulatedRelay {
             return;
         }
         instance = createInstance();
-        position = instance.replica().openCheckpoint(source.getHead().definition);
+        Definition definition = source.getCatalog().active.definition;
+        Position position = instance.replica().openCheckpoint(definition);
+        instance.feed().resumeFrom(position, definition);
         openedHorizon = position.horizon();
         wasRebuilt = false;
         environment.traceEvent(name + " starts at " + position);
         environment.recordCoverageIf(openedHorizon > 0, CoveragePoint.RELAY_REOPENED_CHECKPOINT);
         writeCheckpoint();
-        schedulePoll();
+        scheduleStep(Duration.ZERO);
+    }
+
+    void recordRebuild(Position position) {
+        wasRebuilt = true;
+        openedHorizon = position.horizon();
     }
 
     void stopPolling() {
         isPolling = false;
     }
 
-    private void schedulePoll() {
+    private void scheduleStep(Duration delay) {
         if (isPolling) {
-            instance.process().scheduleAt(environment.chooseDeadline(20, 400), () -> {
-                pollSource();
-                schedulePoll();
-            });
+            instance.process()
+                    .scheduleAt(
+                            environment.chooseDeadline(20, 400) + delay.toNanos(),
+                            () -> scheduleStep(instance.feed().runStep()));
         }
     }
 
-    /** Kills the process, possibly in the middle of a batch. */
+    /** Runs one step of the feed at once. */
+    void pollSource() {
+        instance.feed().runStep();
+    }
+
+    /** Kills the process, possibly in the middle of a batch, a preparation or an activation. */
     void crash() {
-        List<SourceState> pending = source.readJournal(position);
-        if (instance.process().isAlive() && pending != null && !pending.isEmpty() && !disk.mayBeDamaged()) {
-            List<RandomDatabase.Write> writes = pending.getFirst().writes;
-            applyWrites(writes.subList(0, environment.random.nextInt(writes.size() + 1)));
+        if (instance.process().isAlive()) {
+            environment.recordCoverageIf(
+                    source.getCatalog().pending != null, CoveragePoint.RELAY_KILLED_WITH_PENDING_DEFINITION);
+            instance.interceptor().scheduleKill(environment.random.nextInt(20));
+            try {
+                pollSource();
+            } catch (SinkInterceptor.KilledError _) {
+                environment.traceEvent(name + " is killed during a step");
+            }
         }
         instance.process().kill();
+        instance.feed().close();
         instance.replica().close();
     }
 
@@ -141,101 +159,15 @@ final class SimulatedRelay {
                 process.createPool(environment.chooseInt(1, 100)),
                 process.createPool(environment.chooseInt(1, 1500)));
         DeliveryHub hub = new DeliveryHub(runtime, deliveryOptions, new Observer(process.createThread(500)));
-        return new Instance(process, hub, new Replica(disk.getDirectory(), hub, ledgerOptions, Duration.ofDays(1)));
-    }
-
-    /** Brings the relay towards the source's last horizon, as the change feed does. */
-    void pollSource() {
-        try {
-            List<SourceState> pending = source.readJournal(position);
-            if (pending == null) {
-                rebuildStore();
-            } else if (pending.stream()
-                    .anyMatch(state -> state.definition.id()
-                            != source.getState(position).definition.id())) {
-                applyPinnedBatch(pending, new BitSet());
-                writeCheckpoint();
-            } else if (pending.size() > 1 && environment.shouldInjectFault(10)) {
-                BitSet copiedTables = new BitSet();
-                copiedTables.set(environment.random.nextInt(
-                        source.getHead().definition.schema().tables().size()));
-                applyPinnedBatch(pending, copiedTables);
-            } else {
-                boolean isLagging = !pending.isEmpty() && environment.shouldInjectFault(20);
-                for (SourceState state : isLagging ? pending.subList(0, pending.size() / 2) : pending) {
-                    applyWrites(state.writes);
-                    commitState(state);
-                }
-            }
-            if (position.equals(source.getHead().position)) {
-                instance.replica().confirmCurrent(environment.queue.getNanos(), source.getHistory());
-            }
-        } catch (MalformedDataException | CompletionException e) {
-            if (!disk.mayBeDamaged()) {
-                throw e;
-            }
-            environment.recordCoverage(CoveragePoint.RELAY_FOUND_DAMAGE);
-            rebuildStore();
-        }
-    }
-
-    private void rebuildStore() {
-        SourceState head = source.getHead();
-        environment.traceEvent(name + " rebuilds");
-        instance.replica().beginRebuild(head.definition);
-        disk.markRebuilt();
-        wasRebuilt = true;
-        head.rows.forEach((key, image) -> instance.replica().loadRows(key.table(), 0, List.of(image)));
-        commitState(head);
-        openedHorizon = position.horizon();
-        writeCheckpoint();
-    }
-
-    /** Applies several horizons as one batch, as the feed does when it copies a table again or the definition changes. */
-    private void applyPinnedBatch(List<SourceState> states, BitSet copiedTables) {
-        SourceState last = states.getLast();
-        Definition previous = source.getState(position).definition;
-        for (SourceState state : states) {
-            IntStream.range(0, previous.schema().tables().size())
-                    .filter(table -> !state.definition
-                            .schema()
-                            .getTable(table)
-                            .hasSameLayout(previous.schema().getTable(table)))
-                    .forEach(copiedTables::set);
-        }
-        if (last.definition.id() != previous.id()) {
-            instance.replica().changeDefinition(last.definition);
-            environment.recordCoverage(CoveragePoint.DEFINITION_CHANGE_WITHOUT_REBUILD);
-        }
-        applyWrites(states.stream()
-                .flatMap(state -> state.writes.stream())
-                .filter(write -> !copiedTables.get(write.key().table()))
-                .toList());
-        copiedTables.stream().forEach(table -> instance.replica().replacePartitions(table, Set.of(0)));
-        last.rows.forEach((key, image) -> {
-            if (copiedTables.get(key.table())) {
-                instance.replica().upsertRow(key.table(), 0, image);
-            }
-        });
-        commitState(last);
-        environment.recordCoverage(CoveragePoint.BATCH_OF_SEVERAL_HORIZONS);
-    }
-
-    private void applyWrites(List<RandomDatabase.Write> writes) {
-        for (RandomDatabase.Write write : writes) {
-            byte[] image = write.image();
-            if (image == null) {
-                instance.replica().deleteRow(write.key().table(), 0, write.key().getKey());
-            } else {
-                instance.replica().upsertRow(write.key().table(), 0, image);
-            }
-        }
-    }
-
-    private void commitState(SourceState state) {
-        environment.traceEvent(state.position.horizon(), () -> name + " commits " + state.position.horizon());
-        position = state.position;
-        instance.replica().commitBatch(position);
+        Replica replica = new Replica(disk.getDirectory(), hub, ledgerOptions, Duration.ofDays(1));
+        ModelFeedSource feedSource = new ModelFeedSource(environment, source, name);
+        SinkInterceptor interceptor = new SinkInterceptor(environment, this, replica);
+        ChangeFeed feed = new ChangeFeed(
+                feedSource,
+                interceptor.createSink(),
+                environment.queue::getNanos,
+                process.createThread(environment.chooseInt(100, 15_000)));
+        return new Instance(process, hub, replica, feedSource, interceptor, feed);
     }
 
     private record Observer(Executor sourceWriter) implements SessionObserver {

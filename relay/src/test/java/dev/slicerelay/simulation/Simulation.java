@@ -2,12 +2,12 @@ package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.delivery.SessionStatus;
 import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.replica.Replica;
+import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +26,7 @@ final class Simulation implements AutoCloseable {
 
     private final Environment environment;
     private final ModelSource source;
+    private final Path directory;
     private final List<SimulatedRelay> relays = new ArrayList<>();
     private final List<SimulatedOffice> offices = new ArrayList<>();
 
@@ -34,6 +35,7 @@ final class Simulation implements AutoCloseable {
 
     private Simulation(Environment environment, Path directory) throws IOException {
         this.environment = environment;
+        this.directory = directory;
         // A few sources have more than 64 offices, or slices that are large enough to be compared in buckets.
         int sizeClass = environment.random.nextInt(20);
         int maxOffices = sizeClass == 0 ? 110 : environment.random.nextInt(2, 7);
@@ -41,7 +43,7 @@ final class Simulation implements AutoCloseable {
         for (int index = environment.random.nextInt(3); index >= 0; index--) {
             relays.add(new SimulatedRelay(environment, source, "relay" + index, directory.resolve("relay" + index)));
         }
-        Table table = source.getHead().definition.schema().getTable(0);
+        Table table = source.getHead().definition.getOfficesTable();
         String prefix = table.getColumns(table.keyColumns()).getFirst().kind().isLong() ? "" : "v";
         environment
                 .random
@@ -79,6 +81,8 @@ final class Simulation implements AutoCloseable {
         environment.repeatDuringFaults(1000, 6000, this::runOperatorCommands);
         environment.queue.runFor(FAULT_DURATION);
         environment.stopFaults();
+        source.repairReferences();
+        offices.forEach(office -> office.database.localProgram.dropConstraints());
     }
 
     /** Checks the answers behind the ledger and verify commands. */
@@ -90,24 +94,26 @@ final class Simulation implements AutoCloseable {
         if (contents == null || relay.disk.mayBeDamaged() || position.equals(Position.NONE)) {
             return;
         }
-        List<RowKey> keys = new ArrayList<>();
+        List<RowId> keys = new ArrayList<>();
         if (source.getState(contents.ledger().getHead()).descendsFrom(source.getState(position))
                 && PastSliceScanner.scanKeys(
                         contents.ledger(),
                         office.id,
                         position.horizon(),
-                        (table, key) -> keys.add(RowKey.fromKey(table, key.get())))) {
-            assertThat(new HashSet<>(keys))
-                    .hasSameSizeAs(keys)
-                    .isEqualTo(source.getState(position).getSlice(office.id).keySet());
-            environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
+                        (table, key) -> keys.add(
+                                RowId.fromKey(contents.ledger().getSchema().getTable(table), key.get())))) {
+SourceState past = source.getState(position);
+assertThat(keys).doesNotHaveDuplicates().allMatch(past.getSlice(office.id)::containsKey);
+SourceState head = source.getState(contents.ledger().getHead());
+assertThat(past.getSlice(office.id).keySet()).filteredOn(id -> head.keepsTableSince(past, id.tableId())).allMatch(keys::contains);
+environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
         }
         // The assertion runs as an event of its own, because the future would catch its failure.
         var _ = relay.getInstance()
                 .hub()
                 .auditOffice(office.id, environment.random.nextBoolean())
                 .thenAccept(result -> environment.queue.scheduleAt(0, () -> {
-                    if (!office.database.wasEverEdited()) {
+                    if (!office.checker.wasEverEdited()) {
                         assertThat(result.differences().getSamples()).isEmpty();
                         environment.recordCoverage(CoveragePoint.OPERATOR_AUDIT);
                     }
@@ -116,17 +122,29 @@ final class Simulation implements AutoCloseable {
 
     private void checkConvergence() {
         for (int second = 0;
-                second < CONVERGENCE_SECONDS && !listLaggingOffices().isEmpty();
+                second < CONVERGENCE_SECONDS
+                        && !(isDefinitionSettled() && listLaggingOffices().isEmpty());
                 second++) {
             environment.queue.runFor(Duration.ofSeconds(1));
         }
         assertThat(listLaggingOffices()).as("P3: offices that are not current").isEmpty();
+        assertThat(isDefinitionSettled())
+                .as("P3: the last definition is active")
+                .isTrue();
+        assertThat(offices)
+                .flatMap(office -> office.database.listStaleTables())
+                .as("P3: rows of tables that are no longer replicated")
+                .isEmpty();
+    }
+
+    private boolean isDefinitionSettled() {
+        return source.isCatalogRecorded() && source.getCatalog().pending == null;
     }
 
     private List<String> listLaggingOffices() {
         return offices.stream()
                 .filter(office -> !office.checker.isConverged(office.database.getState())
-                        || !office.findStatus()
+                        || office.database.hasStaleRows() || !office.findStatus()
                                 .map(SessionStatus::current)
                                 .equals(Optional.of(source.getHead().position)))
                 .map(office -> office.id)
@@ -151,11 +169,11 @@ final class Simulation implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         offices.forEach(SimulatedOffice::crash);
         for (SimulatedRelay relay : relays) {
             relay.getInstance().replica().close();
-            relay.disk.deleteFiles();
         }
+        FileTrees.deleteTree(directory);
     }
 }

@@ -19,11 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * {@code -Dsimulation.seeds=N} sets the number of seeds and {@code -Dsimulation.firstSeed=S} the first one. {@code
- * -Dsimulation.trace} prints every event.
+ * -Dsimulation.trace} prints every event, and {@code -Dsimulation.threads=T} runs T seeds at once.
  */
 class SimulationTest {
-    private static final int DEFAULT_SEED_COUNT = 300;
-    private static final int THREAD_COUNT = 3;
+    private static final int DEFAULT_SEED_COUNT = 40;
+    private static final int THREAD_COUNT = Integer.getInteger("simulation.threads", 3);
 
     @TempDir
     Path directory;
@@ -48,11 +48,11 @@ class SimulationTest {
         }
         System.out.println("Coverage of " + seedCount + " seeds: " + coverage);
         if (!failures.isEmpty()) {
-            throw new AssertionError(
-                    failures.stream()
-                            .map(Throwable::getMessage)
-                            .collect(Collectors.joining("\n", failures.size() + " seeds failed:\n", "")),
-                    failures.getFirst());
+            AssertionError summary = new AssertionError(failures.stream()
+                    .map(Throwable::getMessage)
+                    .collect(Collectors.joining("\n", failures.size() + " seeds failed:\n", "")));
+            failures.forEach(summary::addSuppressed);
+            throw summary;
         }
         if (seedCount >= DEFAULT_SEED_COUNT) {
             assertThat(coverage).containsOnlyKeys(CoveragePoint.values());

@@ -1,0 +1,68 @@
+package dev.slicerelay.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.delivery.DeliveryHub;
+import dev.slicerelay.office.RelayProber;
+import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.Message;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The relays as one office reaches them: each at its own address, or all behind a load balancer that chooses at random. */
+final class SimulatedNetwork implements RelayProber {
+    private final Environment environment;
+    private final Map<Endpoint, List<SimulatedRelay>> relaysByAddress = new LinkedHashMap<>();
+
+    record Route(Endpoint address, SimulatedRelay relay) {}
+
+    SimulatedNetwork(Environment environment, List<SimulatedRelay> relays) {
+        this.environment = environment;
+        if (environment.random.nextBoolean()) {
+            relaysByAddress.put(Endpoint.parse("balancer.invalid:7400"), relays);
+        } else {
+            relays.forEach(relay -> relaysByAddress.put(Endpoint.parse(relay.name + ".invalid:7400"), List.of(relay)));
+        }
+    }
+
+    List<Endpoint> listAddresses() {
+        return List.copyOf(relaysByAddress.keySet());
+    }
+
+    /** Returns the first responsive relay that {@code condition} accepts. {@code sticky} precedes {@code candidates}. */
+    Optional<Route> findRoute(List<Endpoint> candidates, @Nullable Endpoint sticky, Predicate<DeliveryHub> condition) {
+        return Stream.concat(Stream.ofNullable(sticky), candidates.stream())
+                .map(address ->
+                        new Route(address, environment.chooseElement(requireNonNull(relaysByAddress.get(address)))))
+                .filter(route -> route.relay().getInstance().process().isResponsive()
+                        && condition.test(route.relay().getInstance().hub()))
+                .findFirst();
+    }
+
+    @Override
+    public Future<Optional<Endpoint>> findReadyRelay(
+            List<Endpoint> candidates, @Nullable Endpoint sticky, Message.Probe probe, int failedAttemptCount) {
+        Optional<Endpoint> address = findRoute(
+                        candidates,
+                        sticky,
+                        hub -> hub.hasBeenReady(Duration.ofMillis(probe.minReadyMillis()))
+                                && hub.getAcceptedMicros() >= probe.minAcceptedMicros())
+                .map(Route::address);
+        CompletableFuture<Optional<Endpoint>> answer = new CompletableFuture<>();
+        environment.queue.scheduleAt(environment.chooseDeadline(1, 1500), () -> answer.complete(address));
+        return answer;
+    }
+
+    @Override
+    public Future<Optional<Endpoint>> pollRelays(List<Endpoint> candidates, Message.Probe probe) {
+        return findReadyRelay(candidates, null, probe, 0);
+    }
+}
