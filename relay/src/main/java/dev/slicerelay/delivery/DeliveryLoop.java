@@ -70,6 +70,9 @@ final class DeliveryLoop {
     private final Auditor auditor;
     private final long connectionHorizon;
 
+    /** The head when the office was sent its schema. An earlier horizon may have another one, so no delivery ends there. */
+    private long schemaHorizon;
+
     private Ledger ledger;
     private DeliveryPlanner planner;
     private DeliveryState state = new Idle();
@@ -145,6 +148,7 @@ final class DeliveryLoop {
         this.pacer = pacer;
         this.auditor = auditor;
         connectionHorizon = ledger.getHead().horizon();
+        schemaHorizon = connectionHorizon;
     }
 
     /** Starts at the position in {@code hello}, and continues the previous session's work if it still applies. */
@@ -335,6 +339,7 @@ final class DeliveryLoop {
             return false;
         }
         ledger = successor;
+        schemaHorizon = successor.getHead().horizon();
         planner = plannerFactory.apply(successor);
         auditor.switchLedger(successor);
         migrationPending = SchemaCodec.hashSchema(successor.getSchema()) != officeSchemaHash;
@@ -360,8 +365,7 @@ final class DeliveryLoop {
     private void deliverChanges(long nowNanos) {
         Position from = position;
         long fromHorizon = cursor.horizon();
-        RecentChanges changes =
-                ledger.findRecentChanges(fromHorizon, slot, connectionHorizon, options.inlineEntryCount());
+        RecentChanges changes = ledger.findRecentChanges(fromHorizon, slot, schemaHorizon, options.inlineEntryCount());
         if (changes == null
                 || !changes.isMergeable()
                 || wasPaused
