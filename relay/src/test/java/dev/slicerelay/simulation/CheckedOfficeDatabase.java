@@ -34,7 +34,8 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
             new ArrayList<>(List.of(new Backup(OfficeFile.Snapshot.EMPTY, OfficeState.EMPTY, Set.of())));
     private @Nullable OfficeDatabase database;
     private OfficeState state = OfficeState.EMPTY;
-    private boolean wasInspected; private boolean wasErased;
+    private boolean wasInspected;
+    private boolean wasErased;
     private boolean hidesAuditRequests;
 
     private record Backup(OfficeFile.Snapshot snapshot, OfficeState state, Set<RowId> editedRows) {}
@@ -146,19 +147,22 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
     }
 
     /** Returns whether {@code error} is empty, injected, or that of an inspection which an erasure has ended. */
-boolean isExpectedError(String error) {
-return error.isEmpty() || error.equals(INJECTED_FAILURE) || (wasErased && error.equals("the inspection is closed"));
-}
+    boolean isExpectedError(String error) {
+        return error.isEmpty()
+                || error.equals(INJECTED_FAILURE)
+                || (wasErased && error.equals("the inspection is closed"));
+    }
 
-private static Position failCommit() {
+    private static Position failCommit() {
         throw new OfficeDatabaseException(INJECTED_FAILURE);
     }
 
     /** Returns whether a table that is no longer replicated still has rows. */
-boolean hasStaleRows() {
+    boolean hasStaleRows() {
         List<String> names = state.schema().tables().stream().map(Table::name).toList();
         return file.listObjects("table", "t*").stream()
-                .anyMatch(name -> !names.contains(name) && !file.queryRows("SELECT 1 FROM " + name).isEmpty());
+                .anyMatch(name -> !names.contains(name)
+                        && !file.queryRows("SELECT 1 FROM " + name).isEmpty());
     }
 
     @Override
@@ -214,7 +218,8 @@ boolean hasStaleRows() {
 
     @Override
     public void eraseRemovedValues() {
-        wasErased = true; getDatabase().eraseRemovedValues();
+        wasErased = true;
+        getDatabase().eraseRemovedValues();
     }
 
     private OfficeDatabase getDatabase() {

@@ -82,11 +82,14 @@ record ModelTable(Table base, String name, List<ModelColumn> columns, boolean ha
         return editColumns(edited -> baseColumns.stream()
                 .filter(column -> findColumn(column) < 0)
                 .map(column -> new ModelColumn(base.columns().get(column), column, 0, null))
-.forEach(added -> edited.add(added.withName(findUnusedName(added.column().name())))));
-}
+                .forEach(added ->
+                        edited.add(added.withName(findUnusedName(added.column().name())))));
+    }
 
-private String findUnusedName(String prefix) {
-return columns.stream().anyMatch(column -> column.column().name().equals(prefix)) ? findUnusedName(prefix + "x") : prefix;
+    private String findUnusedName(String prefix) {
+        return columns.stream().anyMatch(column -> column.column().name().equals(prefix))
+                ? findUnusedName(prefix + "x")
+                : prefix;
     }
 
     ModelTable dropBaseColumns(List<Integer> baseColumns) {
@@ -96,7 +99,8 @@ return columns.stream().anyMatch(column -> column.column().name().equals(prefix)
     /** Adds, drops, retypes, replaces or renames a derived column, or changes its initial value. Names and ids are reused. */
     ModelTable changeDerivedColumn(RandomGenerator random, long version) {
         int id = random.nextInt(1000, 1003);
-        String columnName = editColumns(edited -> edited.removeIf(column -> column.baseColumn() == DERIVED)).findUnusedName("derived" + random.nextInt(2));
+        String columnName = editColumns(edited -> edited.removeIf(column -> column.baseColumn() == DERIVED))
+                .findUnusedName("derived" + random.nextInt(2));
         int index =
                 columns.stream().map(column -> column.column().id()).toList().indexOf(id);
         String initialValue = random.nextBoolean() ? null : Integer.toString(random.nextInt(1, 4));

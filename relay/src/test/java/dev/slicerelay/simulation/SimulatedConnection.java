@@ -9,7 +9,6 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.office.RelayLink;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.MessageCodec;
-import dev.slicerelay.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -39,7 +38,8 @@ final class SimulatedConnection {
         this.office = office;
         this.relay = relay;
         officeProcess = office.getProcess();
-        instance = relay.getInstance(); openedRebuildCount = instance.interceptor().getRebuildCount();
+        instance = relay.getInstance();
+        openedRebuildCount = instance.interceptor().getRebuildCount();
         relayThread = instance.process().createThread(environment.chooseInt(1, 30));
         toOffice = new Pipe(environment, officeProcess);
         toRelay = new Pipe(environment, instance.process());
@@ -96,8 +96,10 @@ final class SimulatedConnection {
     /** A session turns each exception into a rejection, which would hide a bug. A definition change must end no session. */
     private void checkRejection(Message.Rejection rejection) {
         boolean isFailure = rejection.reason() == Message.Rejection.Reason.PROTOCOL_ERROR
-                || rejection.detail().contains("could not prepare") || rejection.detail().contains("its store");
-        boolean isStoreClosed = openedRebuildCount != instance.interceptor().getRebuildCount() || !instance.process().isAlive();
+                || rejection.detail().contains("could not prepare")
+                || rejection.detail().contains("its store");
+        boolean isStoreClosed = openedRebuildCount != instance.interceptor().getRebuildCount()
+                || !instance.process().isAlive();
         if (isFailure && !isStoreClosed && !relay.disk.mayBeDamaged()) {
             throw new AssertionError(relay.name + " failed for office " + office.id + " without a fault: " + rejection);
         }

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,11 +101,13 @@ final class Simulation implements AutoCloseable {
                         position.horizon(),
                         (table, key) -> keys.add(
                                 RowId.fromKey(contents.ledger().getSchema().getTable(table), key.get())))) {
-SourceState past = source.getState(position);
-assertThat(keys).doesNotHaveDuplicates().allMatch(past.getSlice(office.id)::containsKey);
-SourceState head = source.getState(contents.ledger().getHead());
-assertThat(past.getSlice(office.id).keySet()).filteredOn(id -> head.keepsTableSince(past, id.tableId())).allMatch(keys::contains);
-environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
+            SourceState past = source.getState(position);
+            assertThat(keys).doesNotHaveDuplicates().allMatch(past.getSlice(office.id)::containsKey);
+            SourceState head = source.getState(contents.ledger().getHead());
+            assertThat(past.getSlice(office.id).keySet())
+                    .filteredOn(id -> head.keepsTableSince(past, id.tableId()))
+                    .allMatch(keys::contains);
+            environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
         }
         // The assertion runs as an event of its own, because the future would catch its failure.
         var _ = relay.getInstance()
@@ -131,10 +132,6 @@ environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
         assertThat(isDefinitionSettled())
                 .as("P3: the last definition is active")
                 .isTrue();
-        assertThat(offices)
-                .flatMap(office -> office.database.listStaleTables())
-                .as("P3: rows of tables that are no longer replicated")
-                .isEmpty();
     }
 
     private boolean isDefinitionSettled() {
@@ -144,7 +141,8 @@ environment.recordCoverage(CoveragePoint.LEDGER_LISTING);
     private List<String> listLaggingOffices() {
         return offices.stream()
                 .filter(office -> !office.checker.isConverged(office.database.getState())
-                        || office.database.hasStaleRows() || !office.findStatus()
+                        || office.database.hasStaleRows()
+                        || !office.findStatus()
                                 .map(SessionStatus::current)
                                 .equals(Optional.of(source.getHead().position)))
                 .map(office -> office.id)

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * -Dsimulation.trace} prints every event, and {@code -Dsimulation.threads=T} runs T seeds at once.
  */
 class SimulationTest {
-    private static final int DEFAULT_SEED_COUNT = 40;
+    private static final int DEFAULT_SEED_COUNT = 60;
     private static final int THREAD_COUNT = Integer.getInteger("simulation.threads", 3);
 
     @TempDir
@@ -54,9 +54,9 @@ class SimulationTest {
             failures.forEach(summary::addSuppressed);
             throw summary;
         }
-        if (seedCount >= DEFAULT_SEED_COUNT) {
-            assertThat(coverage).containsOnlyKeys(CoveragePoint.values());
-        }
+        assertThat(CoveragePoint.values())
+                .filteredOn(point -> seedCount >= point.getRequiredSeedCount())
+                .allMatch(coverage::containsKey);
     }
 
     @Test

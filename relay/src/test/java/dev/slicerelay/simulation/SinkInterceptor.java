@@ -22,7 +22,8 @@ final class SinkInterceptor implements InvocationHandler {
     private final SimulatedRelay relay;
     private final Replica replica;
     private int remainingCallCount = Integer.MAX_VALUE;
-    private int rebuildCount; private boolean isRebuilding;
+    private int rebuildCount;
+    private boolean isRebuilding;
     private boolean isCheckpointDue;
 
     /** Ends a step of the feed, which catches every {@link Exception}. */
@@ -40,9 +41,11 @@ final class SinkInterceptor implements InvocationHandler {
     }
 
     /** Returns the number of rebuilds that have begun. */
-int getRebuildCount() { return rebuildCount; }
+    int getRebuildCount() {
+        return rebuildCount;
+    }
 
-/** Throws {@link KilledError} after {@code callCount} more calls. */
+    /** Throws {@link KilledError} after {@code callCount} more calls. */
     void scheduleKill(int callCount) {
         remainingCallCount = callCount;
     }
@@ -53,7 +56,8 @@ int getRebuildCount() { return rebuildCount; }
             throw new KilledError();
         }
         rebuildCount += method.getName().equals("beginRebuild") ? 1 : 0;
-try { Object result = method.invoke(replica, arguments);
+        try {
+            Object result = method.invoke(replica, arguments);
             recordCall(method.getName(), arguments);
             return result;
         } catch (InvocationTargetException e) {

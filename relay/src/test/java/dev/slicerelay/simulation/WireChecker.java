@@ -21,9 +21,9 @@ final class WireChecker {
     private final Set<RowId> knownRows = new HashSet<>();
 
     /** The rows that the office had when their table stopped being replicated. It may have refused their deletes. */
-private final Set<RowId> retiredRows = new HashSet<>();
+    private final Set<RowId> retiredRows = new HashSet<>();
 
-private int connectionStateIndex;
+    private int connectionStateIndex;
     private boolean isResumable;
     private Schema connectionSchema = OfficeState.EMPTY.schema();
 
@@ -41,8 +41,11 @@ private int connectionStateIndex;
         knownRows.addAll(rows);
     }
 
-    void recordCommit(OfficeState before, Schema schema) { knownRows.clear();
-before.storedRows().keySet().stream().filter(id -> Images.findTable(schema, id.tableId()).isEmpty()).forEach(retiredRows::add);
+    void recordCommit(OfficeState before, Schema schema) {
+        knownRows.clear();
+        before.storedRows().keySet().stream()
+                .filter(id -> Images.findTable(schema, id.tableId()).isEmpty())
+                .forEach(retiredRows::add);
     }
 
     /** Returns whether the last delivery that began can continue on another connection. */
@@ -94,7 +97,8 @@ before.storedRows().keySet().stream().filter(id -> Images.findTable(schema, id.t
         // The office keeps a table and its rows when another table of the source takes its name.
         String name =
                 Images.findTable(connectionSchema, id.tableId()).orElseThrow().name();
-        return knownRows.contains(id) || retiredRows.contains(id)
+        return knownRows.contains(id)
+                || retiredRows.contains(id)
                 || state.schema().tables().stream()
                         .filter(table ->
                                 table.id() == id.tableId() || table.name().equals(name))
