@@ -1,5 +1,6 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.store.MultisetHeap;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Region;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
  */
 final class ChildSets extends GraphNode {
     final PagedArray handles;
+    final MultisetHeap heap;
     final KeyDomain domain;
     final List<Flow.ToParent> flows = new ArrayList<>();
 
@@ -18,6 +20,7 @@ final class ChildSets extends GraphNode {
         super(region);
         this.domain = domain;
         handles = region.getMemory().createArray();
+        heap = new MultisetHeap(region.getMemory());
         domain.index().addUseMarker(handles);
     }
 

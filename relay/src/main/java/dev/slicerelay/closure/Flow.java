@@ -74,10 +74,14 @@ sealed interface Flow {
 
     /** A {@code parent_of} rule or, without a mask, a reference. References to one key share their {@code childSets}. */
     record ToParent(
-            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, ChildSets childSets, SetMultisets multisets)
+            Layer source, Layer target, Edge edge, @Nullable RuleMask mask, ChildSets childSets, Worker writer)
             implements Flow {
         PagedArray handles() {
             return childSets.handles;
+        }
+
+        SetMultisets getMultisets(Worker worker) {
+            return worker.getMultisets(childSets.heap);
         }
 
         /** Returns the value id whose multiset has the set of {@code child}, or {@link Slices#NOT_FOUND}. */
@@ -94,7 +98,7 @@ sealed interface Flow {
         public void addInput(int row, Worker worker) {
             int value = findValue(row);
             if (value != NOT_FOUND) {
-                worker.multisets().addUnion(handles().getInt(value), worker.union());
+                getMultisets(worker).addUnion(handles().getInt(value), worker.union());
             }
         }
 
@@ -109,7 +113,7 @@ sealed interface Flow {
         }
 
         void prefetchMultisets(Prefetcher valueIds) {
-            multisets.prefetchMultisets(valueIds.followValues(handles()));
+            childSets.heap.prefetchMultisets(valueIds.followValues(handles()));
         }
 
         void moveChild(int child, int oldValue, int newValue) {
@@ -123,6 +127,7 @@ sealed interface Flow {
 
         private void replaceSet(int value, int oldSet, int newSet) {
             if (value != NOT_FOUND) {
+                SetMultisets multisets = getMultisets(writer);
                 updateMultiset(multisets, value, oldSet, newSet);
                 notifyParent(value, newSet, computeEffect(multisets, value, oldSet, newSet));
             }

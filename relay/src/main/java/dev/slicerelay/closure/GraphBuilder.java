@@ -127,7 +127,7 @@ final class GraphBuilder {
         Edge edge = openEdge(foreignKey);
         ChildSets childSets = openNode(
                 ChildSets.class,
-                Region.Kind.MULTISETS,
+                Region.Kind.PLAIN,
                 computeName("multisets", identifyLayer(target), group),
                 region -> new ChildSets(region, edge.domain));
         return new Flow.ToParent(
@@ -136,7 +136,7 @@ final class GraphBuilder {
                 edge,
                 mask,
                 childSets,
-                storage.getWorkers().getWriter().multisets());
+                storage.getWorkers().getWriter());
     }
 
     private RuleMask openMask(Rule rule) {

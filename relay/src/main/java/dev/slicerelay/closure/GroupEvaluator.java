@@ -125,6 +125,7 @@ final class GroupEvaluator {
         long[] links = new long[rowCount];
         int[] bounds = partitionByValue(values, links);
         ParentUpdate update = new ParentUpdate(flow, new SetChanges(rows, oldSets, newSets), losesSeveral, links);
+        flow.childSets().heap.prepareWrites(rowCount);
         workers.processPartitions(bounds, update::updateMultisets);
         return update;
     }

@@ -200,6 +200,15 @@ final class KeyGraph implements AutoCloseable {
         buildQueue = new BuildQueue(tables, stages, storage.getWorkers());
     }
 
+    /** Must precede a checkpoint. */
+    void flushAllocators() {
+        for (GraphNode node : nodesByName.values()) {
+            if (node instanceof ChildSets childSets) {
+                childSets.heap.flushAllocators();
+            }
+        }
+    }
+
     /** Frees the temporary files of an unfinished batch. */
     @Override
     public void close() {

@@ -347,6 +347,7 @@ public final class Mirror implements Slices, AutoCloseable {
             SavedDefinition.writeDefinition(getDefinition(), output);
             getTables().forEach(table -> table.writeState(output));
             offices.writeState(output);
+            graph.flushAllocators();
             checkpoint = storage.startCheckpoint(output.toByteArray());
         }
         return checkpoint.copy();

@@ -57,12 +57,14 @@ final class MultisetLoader {
                 sortedSets.setInt(index, set);
                 offsets.setLong(value, index + 1);
             });
+            childSets.heap.prepareWrites(valueLimit);
             workers.processRanges(valueLimit, VALUES_PER_TASK, (worker, fromValue, toValue) -> {
                 for (int value = fromValue; value < toValue; value++) {
                     long start = value == 0 ? 0 : offsets.getLong(value - 1);
                     long end = offsets.getLong(value);
                     if (end > start) {
-                        childSets.handles.setInt(value, worker.multisets().createMultiset(sortedSets, start, end));
+                        childSets.handles.setInt(
+                                value, worker.getMultisets(childSets.heap).createMultiset(sortedSets, start, end));
                     }
                 }
             });

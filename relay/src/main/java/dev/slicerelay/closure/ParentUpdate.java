@@ -43,7 +43,7 @@ final class ParentUpdate {
             int limit = Math.min(end, first + LINKS_PER_PREFETCH);
             prefetchMultisets(worker, first, limit);
             prefetchSets(worker, first, limit);
-            applyLinks(worker.multisets(), first, limit);
+            applyLinks(flow.getMultisets(worker), first, limit);
         }
     }
 
@@ -64,7 +64,8 @@ final class ParentUpdate {
             boolean isRepeated = count > 0 && sets[count - 1] == children.newSets()[child];
             if (!isRepeated
                     && (!losesSeveral[child]
-                            || worker.multisets().hasCounters(flow.handles().getInt(getValue(link))))) {
+                            || flow.getMultisets(worker)
+                                    .hasCounters(flow.handles().getInt(getValue(link))))) {
                 sets[count++] = children.oldSets()[child];
                 sets[count++] = children.newSets()[child];
             }

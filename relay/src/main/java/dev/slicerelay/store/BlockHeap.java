@@ -28,17 +28,21 @@ final class BlockHeap {
     private final Scalar usedWords;
     private final ReentrantLock growthLock = new ReentrantLock();
 
-    /** A stack for each size class. A list through the blocks themselves would cost a cache miss for each. */
-    private final PagedArray[] freeBlocks = new PagedArray[SIZE_CLASS_COUNT];
+    private final PagedMemory memory;
+
+    /** The first array of a stack for each size class. A list through the blocks themselves would cost a cache miss for each. */
+    private final int firstStackIndex;
 
     private final Scalar[] freeCounts = new Scalar[SIZE_CLASS_COUNT];
     private final List<BlockAllocator> allocators = new ArrayList<>();
 
     BlockHeap(PagedMemory memory) {
+        this.memory = memory;
         array = memory.createArray();
         usedWords = memory.createScalar();
-        usedWords.set(1);
-        Arrays.setAll(freeBlocks, _ -> memory.createArray());
+        // No block has the offset 0. The scalar may be a restored one.
+        usedWords.set(Math.max(1, usedWords.get()));
+        firstStackIndex = memory.reserveArrays(SIZE_CLASS_COUNT);
         Arrays.setAll(freeCounts, _ -> memory.createScalar());
     }
 
@@ -53,7 +57,7 @@ final class BlockHeap {
         return (sizeClass - 4 * shift + 1) << shift;
     }
 
-    BlockAllocator createAllocator() {
+    synchronized BlockAllocator createAllocator() {
         allocators.add(new BlockAllocator(this));
         return allocators.getLast();
     }
@@ -96,7 +100,7 @@ final class BlockHeap {
         for (int index = 0; index < count; index++) {
             stack.push(
                     freeCount.get() > 0
-                            ? freeBlocks[sizeClass].getInt(freeCount.getAndAdd(-1) - 1)
+                            ? getFreeBlocks(sizeClass).getInt(freeCount.getAndAdd(-1) - 1)
                             : appendBlock(getWordCount(sizeClass)));
         }
         return usedWords.get() * Long.BYTES;
@@ -105,8 +109,12 @@ final class BlockHeap {
     /** Pops {@code count} blocks from {@code stack} and frees them. */
     synchronized void returnBlocks(int sizeClass, int count, IntArrayList stack) {
         for (int index = 0; index < count; index++) {
-            freeBlocks[sizeClass].setInt(freeCounts[sizeClass].getAndAdd(1), stack.popInt());
+            getFreeBlocks(sizeClass).setInt(freeCounts[sizeClass].getAndAdd(1), stack.popInt());
         }
+    }
+
+    private PagedArray getFreeBlocks(int sizeClass) {
+        return memory.getArray(firstStackIndex + sizeClass);
     }
 
     private int appendBlock(int wordCount) {

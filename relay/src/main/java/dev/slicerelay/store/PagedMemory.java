@@ -29,6 +29,12 @@ public final class PagedMemory implements AutoCloseable {
         return getArray(createdArrayCount++);
     }
 
+    /** Returns the index of the first of {@code count} arrays, which {@link #getArray} creates on demand. */
+    int reserveArrays(int count) {
+        createdArrayCount += count;
+        return createdArrayCount - count;
+    }
+
     public Scalar createScalar() {
         return getScalar(createdScalarCount++);
     }

@@ -10,10 +10,7 @@ public final class Region {
         INDEX,
 
         /** Its first array has retained office sets. */
-        SETS,
-
-        /** Its first array has handles of {@link SetMultisets}. */
-        MULTISETS
+        SETS
     }
 
     final Kind kind;

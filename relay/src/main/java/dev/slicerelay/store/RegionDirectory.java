@@ -38,7 +38,6 @@ public final class RegionDirectory {
     private final Int2ObjectOpenHashMap<KeyIndex> indexes = new Int2ObjectOpenHashMap<>();
     private final Function<Region, KeyIndex> indexFactory;
     private final SetStore sets;
-    private final SetMultisets multisets;
     private final Scalar idLimit;
 
     /** The search for the keys that only a discarded region referenced goes down the region ids, and up each index. */
@@ -46,10 +45,8 @@ public final class RegionDirectory {
 
     private final Scalar searchedKeyCount;
 
-    RegionDirectory(
-            PagedMemory memory, SetStore sets, SetMultisets multisets, Function<Region, KeyIndex> indexFactory) {
+    RegionDirectory(PagedMemory memory, SetStore sets, Function<Region, KeyIndex> indexFactory) {
         this.sets = sets;
-        this.multisets = multisets;
         this.indexFactory = indexFactory;
         idLimit = memory.createScalar();
         unsearchedRegionLimit = memory.createScalar();
@@ -120,7 +117,7 @@ public final class RegionDirectory {
         long limit = switch (region.kind) {
             case PLAIN -> 0;
             case INDEX -> requireNonNull(index).getIdLimit();
-            case SETS, MULTISETS -> elements.getReservedBytes() / Integer.BYTES;
+            case SETS -> elements.getReservedBytes() / Integer.BYTES;
         };
         int cost = index == null ? 1 : ELEMENTS_PER_ID;
         long start = region.releasedCount.get();
@@ -128,10 +125,8 @@ public final class RegionDirectory {
         for (long element = start; element < end; element++) {
             if (index != null) {
                 index.discardRecord((int) element);
-            } else if (region.kind == Region.Kind.SETS) {
-                sets.releaseSet(elements.getInt(element));
             } else {
-                multisets.freeMultiset(elements.getInt(element));
+                sets.releaseSet(elements.getInt(element));
             }
         }
         region.releasedCount.set(end);

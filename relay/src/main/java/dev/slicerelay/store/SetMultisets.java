@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /**
  * Multisets of set ids, from which a parent computes the union of its children's sets without visiting the children. The
  * caller stores an int handle, which every update replaces, and keeps the sets alive. Each thread has its own
- * instance, and instances with one heap may update distinct multisets concurrently.
+ * instance, which {@link Worker#getMultisets} points at a heap. Instances may update distinct multisets concurrently.
  *
  * <ul>
  *   <li>0 is the empty multiset.
@@ -34,19 +34,30 @@ public final class SetMultisets {
     }
 
     private final SetStore sets;
-    private final BlockHeap heap;
-    private final BlockAllocator allocator;
-    private final SlotCounters counters;
+    private final int workerIndex;
+    private final long[] carries = new long[SetStore.MAX_WORDS];
     private final SetDelta delta = new SetDelta();
     private final Prefetcher prefetcher = new Prefetcher();
     private final int[] entries = new int[MAX_LIST_LENGTH + 2];
     private int length;
+    private BlockHeap heap;
+    private BlockAllocator allocator;
+    private SlotCounters counters;
 
-    SetMultisets(BlockHeap heap, SetStore sets) {
+    /** {@link #selectHeap} must precede any use of a handle. */
+    @SuppressWarnings("NullAway.Init")
+    SetMultisets(SetStore sets, int workerIndex) {
         this.sets = sets;
-        this.heap = heap;
-        allocator = heap.createAllocator();
-        counters = new SlotCounters(heap, allocator, sets, delta);
+        this.workerIndex = workerIndex;
+    }
+
+    SetMultisets selectHeap(MultisetHeap selected) {
+        if (!selected.blocks.equals(heap)) {
+            heap = selected.blocks;
+            allocator = selected.getAllocator(workerIndex);
+            counters = new SlotCounters(heap, allocator, sets, delta, carries);
+        }
+        return this;
     }
 
     private boolean isPackable() {
@@ -135,23 +146,9 @@ public final class SetMultisets {
         return handle;
     }
 
-    /** Frees a multiset without reading its sets. */
-    void freeMultiset(int handle) {
-        if (hasCounters(handle)) {
-            counters.freeBlock(handle);
-        } else if (handle > 0) {
-            allocator.freeBlock(handle, (1 + heap.getInt(handle, 0)) * Integer.BYTES);
-        }
-    }
-
     /** Returns whether {@link #replaceSet} reads the members of its sets for this multiset. */
     public boolean hasCounters(int handle) {
         return handle > 0 && heap.getInt(handle, 0) < 0;
-    }
-
-    /** Ends a chain of handles at the contents of those multisets. */
-    public void prefetchMultisets(Prefetcher handles) {
-        heap.prefetchBlocks(handles, 0, 3);
     }
 
     /** Adds the multiset's sets to {@code union}. */

@@ -21,9 +21,11 @@ final class SlotCounters {
     private final BlockAllocator allocator;
     private final SetStore sets;
     private final SetDelta delta;
-    private final long[] carries = new long[SetStore.MAX_WORDS];
+    private final long[] carries;
 
-    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta) {
+    /** {@code carries} is a buffer of {@link SetStore#MAX_WORDS} words. */
+    SlotCounters(BlockHeap heap, BlockAllocator allocator, SetStore sets, SetDelta delta, long[] carries) {
+        this.carries = carries;
         this.delta = delta;
         this.allocator = allocator;
         this.heap = heap;
@@ -58,7 +60,7 @@ final class SlotCounters {
         return delta.hasChanges() ? applyDelta(block) : block;
     }
 
-    void freeBlock(int block) {
+    private void freeBlock(int block) {
         allocator.freeBlock(block, getByteCount(block));
     }
 

@@ -32,11 +32,10 @@ public final class Storage implements AutoCloseable {
 
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory);
-    private final WorkerPool workers = new WorkerPool(memory, sets);
+    private final WorkerPool workers = new WorkerPool(sets);
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
-    private final RegionDirectory regions =
-            new RegionDirectory(memory, sets, workers.getWriter().multisets(), this::createIndex);
+    private final RegionDirectory regions = new RegionDirectory(memory, sets, this::createIndex);
     private final Deque<LogSegment> compactedSegments = new ArrayDeque<>();
     private final List<Path> releasedFiles = new ArrayList<>();
     private final ImageLog log;

@@ -2,7 +2,7 @@ package dev.slicerelay.store;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Divides a step of a batch among threads, each with its own {@link Worker}. Only the writer thread calls it. */
 public final class WorkerPool {
@@ -15,15 +15,13 @@ public final class WorkerPool {
         void accept(Worker worker, int start, int end);
     }
 
-    private final List<BlockHeap> heaps;
+    private final BlockHeap setHeap;
     private final List<Worker> workers;
 
-    WorkerPool(PagedMemory memory, SetStore sets) {
-        BlockHeap multisetHeap = new BlockHeap(memory);
-        heaps = List.of(sets.getHeap(), multisetHeap);
-        workers = Stream.generate(
-                        () -> new Worker(new SetUnion(sets), new SetMultisets(multisetHeap, sets), new Prefetcher()))
-                .limit(ParallelTasks.MAX_THREAD_COUNT)
+    WorkerPool(SetStore sets) {
+        setHeap = sets.getHeap();
+        workers = IntStream.range(0, ParallelTasks.MAX_THREAD_COUNT)
+                .mapToObj(index -> new Worker(new SetUnion(sets), new SetMultisets(sets, index), new Prefetcher()))
                 .toList();
     }
 
@@ -64,13 +62,13 @@ public final class WorkerPool {
     private void runTasks(int itemCount, int taskCount, ParallelTasks.TaskRunner runner) {
         int threadCount = Math.min(taskCount, getThreadCount(itemCount));
         if (threadCount > 1) {
-            heaps.forEach(BlockHeap::allowConcurrentWrites);
+            setHeap.allowConcurrentWrites();
         }
         ParallelTasks.runTasks(taskCount, threadCount, runner);
     }
 
     /** Empties the workers' caches of free blocks, which a checkpoint would otherwise lose. */
     void flushAllocators() {
-        heaps.forEach(BlockHeap::flushAllocators);
+        setHeap.flushAllocators();
     }
 }

@@ -19,10 +19,10 @@ import java.util.stream.LongStream;
 
 /**
  * Measures changes of the definition of a mirror of {@link SyntheticFinvale} rows, between batches at the peak rate. Arguments: a
- * directory, the row count and the office count.
+ * directory, the row count and the office count. {@code -Dbenchmark.rate=N} sets the changes per second.
  */
 public final class DefinitionChangeBenchmark {
-    private static final long CHANGES_PER_SECOND = 12_000;
+    private static final long CHANGES_PER_SECOND = Long.getLong("benchmark.rate", 12_000);
 
     private final Definition base = SyntheticFinvale.createDefinition();
     private final Mirror mirror;

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SetMultisetsTest {
     private final PagedMemory memory = new PagedMemory();
     private final SetStore sets = new SetStore(memory);
-    private final SetMultisets multisets = new SetMultisets(new BlockHeap(memory), sets);
+    private final SetMultisets multisets = new SetMultisets(sets, 0).selectHeap(new MultisetHeap(memory));
     private final BlockAllocator allocator = sets.getHeap().createAllocator();
     private final SetUnion union = new SetUnion(sets);
 
