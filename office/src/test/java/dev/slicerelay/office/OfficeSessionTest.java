@@ -330,6 +330,33 @@ class OfficeSessionTest {
     }
 
     @Test
+    void migrationWithoutRowsWaitsForATurn() {
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
+        Schema next = new Schema(2, SCHEMA.tables(), List.of());
+        receiveMessages(new Message.NewSchema(next), new Message.Begin(FIRST, 0, 0, 0));
+        Thread commit = new Thread(() -> receiveMessages(new Message.Commit(FIRST)));
+
+        queue.runInTurn(() -> false, () -> {
+            commit.start();
+            await().until(() -> commit.getState() == Thread.State.TIMED_WAITING);
+            assertThat(database.getSchema()).isEqualTo(SCHEMA);
+        });
+
+        await().until(() -> !commit.isAlive());
+        assertThat(database.getSchema()).isEqualTo(next);
+    }
+
+    @Test
+    void newSchemaDiscardsUnfinishedTransfer() {
+        reconnectSession();
+        receiveMessages(new Message.Begin(Position.NONE, 5, 0, 4), INSERTS, new Message.NewSchema(SCHEMA));
+
+        assertThat(session.isIdle()).isTrue();
+        assertThat(reconnectSession().spooledChunkCount()).isZero();
+    }
+
+    @Test
     void blocksLocalWritersDuringTheTransferOfALargeCatchUpOnly() {
         database.blocksLocalWriters = true;
         reconnectSession();

@@ -76,5 +76,14 @@ final class VirtualColumnTest {
         source.execute("UPDATE price SET quantity = CASE id WHEN 4 THEN 5 END WHERE quantity = 0");
         fixture.awaitExceptions();
         fixture.awaitExactSlices();
+
+        source.execute("UPDATE price SET quantity = 0 WHERE id = 4");
+        fixture.awaitExceptions("parked price 4");
+        source.execute("ALTER TABLE price ADD tier int DEFAULT 1");
+        cluster.waitForOffices(offices);
+        cluster.runCommand("verify").requireSuccess();
+        source.execute("ALTER TABLE price DROP unit_price");
+        fixture.awaitExactSlices();
+        fixture.awaitExceptions();
     }
 }
