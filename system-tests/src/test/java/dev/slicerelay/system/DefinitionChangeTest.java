@@ -75,7 +75,13 @@ final class DefinitionChangeTest {
         List<Integer> logLengths = fixture.getOffices().stream()
                 .map(office -> office.readLog().length())
                 .toList();
-        fixture.applyChanges("ALTER TABLE price ADD note text", "CREATE INDEX ON price (note)", "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region", "ALTER TABLE product ALTER id TYPE bigint", "ALTER TABLE price DROP product_id", "DROP TABLE region CASCADE");
+        fixture.applyChanges(
+                "ALTER TABLE price ADD note text",
+                "CREATE INDEX ON price (note)",
+                "ALTER TABLE account ADD FOREIGN KEY (region_id) REFERENCES region",
+                "ALTER TABLE product ALTER id TYPE bigint",
+                "ALTER TABLE price DROP product_id",
+                "DROP TABLE region CASCADE");
         for (int index = 0; index < logLengths.size(); index++) {
             String log = fixture.getOffices().get(index).readLog().substring(logLengths.get(index));
             assertThat(log).doesNotContain("the session");

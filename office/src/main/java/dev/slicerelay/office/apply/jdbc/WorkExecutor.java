@@ -181,7 +181,7 @@ final class WorkExecutor {
                 new ChangeApplier(dialect, bound, state.pending(), attempt, migration::createPostponedIndexes);
         ChangeWriter writer = applier.getWriter();
         if (!sameSchema) {
-            migration.scanChanges(bound, state.pending(), chunk -> applier.applyChunks(List.of(chunk), 0, 0));
+            migration.scanChanges(bound, state.pending(), applier::applyCheckedChunk);
         }
         // A retry step reads the previous pending changes.
         if (work.isDelivery() || state.equals(work.previous())) {

@@ -104,6 +104,11 @@ public final class ChangeApplier {
         }
     }
 
+    /** Applies changes that precede a delivery, and checks each row under any strategy. */
+    public void applyCheckedChunk(Message.Chunk chunk) throws SQLException {
+        applyChunk(chunk, 0);
+    }
+
     private void applyChunk(Message.Chunk chunk, long firstRow) throws SQLException {
         if (chunk.rowCount() == 0) {
             return;
@@ -192,6 +197,7 @@ public final class ChangeApplier {
         }
         if (bulkLoad != null) {
             bulkLoad.finishLoad();
+            bulkLoad = null;
         }
     }
 

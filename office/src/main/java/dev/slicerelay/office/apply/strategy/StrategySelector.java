@@ -34,7 +34,11 @@ public final class StrategySelector {
 
     private ApplyStrategy.Sql selectSqlStrategy(SchemaChange schemaChange, long rowCount, long storedRowCount)
             throws SQLException {
-        return schemaChange == SchemaChange.NONE
+        // PostgreSQL's bulk mode would stay on for the migration's later statements.
+        boolean allowsBulk = schemaChange == SchemaChange.NONE
+                || (schemaChange == SchemaChange.MIGRATION
+                        && dialect.getBulkMode().canDropIndexes());
+        return allowsBulk
                         && rowCount >= Math.max(MIN_BULK_ROW_COUNT, storedRowCount / SCANNED_ROWS_PER_CHECK)
                         && dialect.getBulkMode().isAllowed()
                 ? new ApplyStrategy.Bulk()
