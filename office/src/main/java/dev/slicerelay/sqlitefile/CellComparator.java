@@ -52,7 +52,7 @@ final class CellComparator {
         if (fieldCount == 2 && KeyOrder.isExact(highKey | lowKey)) {
             return 0;
         }
-        int result = compareFirstDifference(left, leftIndex, right, rightIndex, fieldCount);
+        int result = compareSimpleFields(left, leftIndex, right, rightIndex, fieldCount);
         if (result != UNDECIDED) {
             return result;
         }
@@ -62,38 +62,63 @@ final class CellComparator {
     }
 
     /**
-     * Compares cells with identical headers by their first different byte, or returns {@link #UNDECIDED}. The headers
+     * Compares integers and bytewise values while it parses both headers, or returns {@link #UNDECIDED} at another field. The headers
      * were checked when the keys were abbreviated.
      */
-    private int compareFirstDifference(CellList left, int leftIndex, CellList right, int rightIndex, int fieldCount) {
-        byte[] bytes = left.bytes;
-        int start = left.getCellOffset(leftIndex);
-        int rightStart = right.getCellOffset(rightIndex);
-        int length = Math.min(left.getLocalCellSize(leftIndex), right.getLocalCellSize(rightIndex));
-        int mismatch = Arrays.mismatch(bytes, start, start + length, right.bytes, rightStart, rightStart + length);
-        int equalEnd = start + (mismatch < 0 ? length : mismatch);
-        int headerOffset = Encoding.skipVarint(bytes, start);
-        int fieldOffset = headerOffset + (int) Encoding.readVarint(bytes, headerOffset);
-        if (fieldOffset > equalEnd) {
+    private int compareSimpleFields(CellList left, int leftIndex, CellList right, int rightIndex, int fieldCount) {
+        byte[] leftBytes = left.bytes;
+        byte[] rightBytes = right.bytes;
+        int leftHeader = Encoding.skipVarint(leftBytes, left.bounds[leftIndex + 1]);
+        int rightHeader = Encoding.skipVarint(rightBytes, right.bounds[rightIndex + 1]);
+        int leftOffset = leftHeader + leftBytes[leftHeader];
+        int rightOffset = rightHeader + rightBytes[rightHeader];
+        if (leftOffset < leftHeader || rightOffset < rightHeader
+                || left.getPayloadSize(leftIndex) > left.maxLocalSize || right.getPayloadSize(rightIndex) > right.maxLocalSize) {
             return UNDECIDED;
         }
-        int typeOffset = headerOffset;
         for (int field = 0; field < fieldCount; field++) {
-            typeOffset = Encoding.skipVarint(bytes, typeOffset);
-            int type = (int) Encoding.readVarint(bytes, typeOffset);
-            int fieldEnd = fieldOffset + SerialTypes.getSize(type);
-            if (fieldEnd > equalEnd) {
-                boolean isInteger = SerialTypes.isInteger(type);
-                boolean isBytewise = type >= SerialTypes.EMPTY_BLOB && order.getCollation(field) == Collation.BINARY;
-                if (mismatch < 0 || !(isInteger || isBytewise)) {
+            int leftType = leftBytes[++leftHeader];
+            int rightType = rightBytes[++rightHeader];
+            if ((leftType | rightType) < 0) {
+                return UNDECIDED;
+            }
+            int leftSize = SerialTypes.getSize(leftType);
+            int rightSize = SerialTypes.getSize(rightType);
+            int result = 0;
+            if (leftType >= SerialTypes.EMPTY_BLOB && rightType >= SerialTypes.EMPTY_BLOB) {
+                if (((leftType ^ rightType) & 1) != 0 || order.getCollation(field) != Collation.BINARY) {
                     return UNDECIDED;
                 }
-                // The first byte of an integer is signed.
-                int mask = (isInteger && equalEnd == fieldOffset) ? -1 : 255;
-                int difference = (bytes[equalEnd] & mask) - (right.bytes[rightStart + mismatch] & mask);
-                return order.isDescending(field) ? -difference : difference;
+                result = compareBytes(leftBytes, leftOffset, rightBytes, rightOffset, Math.min(leftSize, rightSize));
+                result = result != 0 ? result : leftSize - rightSize;
+            } else if (SerialTypes.isInteger(leftType) && SerialTypes.isInteger(rightType)) {
+                result = Long.compare(
+                        SerialTypes.readInteger(leftBytes, leftOffset, leftType),
+                        SerialTypes.readInteger(rightBytes, rightOffset, rightType));
+            } else if ((leftType | rightType) != SerialTypes.NULL) {
+                return UNDECIDED;
             }
-            fieldOffset = fieldEnd;
+            if (result != 0) {
+                return order.isDescending(field) ? -result : result;
+            }
+            leftOffset += leftSize;
+            rightOffset += rightSize;
+        }
+        return 0;
+    }
+
+    /** For values as short as keys, the calls and range checks of {@link java.util.Arrays#compareUnsigned} outweigh its loop. */
+    private static int compareBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        int index = 0;
+        while (index <= length - Long.BYTES
+                && (long) Encoding.LONG_VIEW.get(left, leftOffset + index) == (long) Encoding.LONG_VIEW.get(right, rightOffset + index)) {
+            index += Long.BYTES;
+        }
+        for (; index < length; index++) {
+            int difference = (left[leftOffset + index] & 255) - (right[rightOffset + index] & 255);
+            if (difference != 0) {
+                return difference;
+            }
         }
         return 0;
     }

@@ -19,6 +19,8 @@ abstract class CellList {
     long[] lowKeys = highKeys;
 
     int count;
+ /** A longer payload continues on overflow pages. */
+ int maxLocalSize = Integer.MAX_VALUE;
     final KeyOrder order;
 
     CellList(KeyOrder order) {
@@ -42,10 +44,7 @@ abstract class CellList {
         return order.isIndex() ? offset : Encoding.skipVarint(bytes, offset);
     }
 
-    /** Returns the size of a cell without its link to an overflow page. */
-    int getLocalCellSize(int index) {
-        return getCellSize(index);
-    }
+    
 
     /** Points {@code reader} at the first {@code fieldCount} fields of an index entry. */
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {

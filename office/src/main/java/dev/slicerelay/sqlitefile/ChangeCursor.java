@@ -15,10 +15,11 @@ public final class ChangeCursor {
     private final ChangeLog log;
     private final boolean isIndex;
     private final CellComparator comparator;
-    /** A binary heap of the unfinished runs other than {@link #currentRun}, by next key and then newest first. */
-    private final RunReader[] heap;
+    private final RunReader[] runs;
+ /** The indexes of the unfinished runs other than {@link #currentRun}, in descending order of their next keys, which are distinct. */
+    private final int[] queue;
 
-    private int heapSize;
+    private int queueSize;
     private @Nullable RunReader currentRun;
 
     /** Merges {@code runs}, which are ordered from oldest to newest, and reports dropped changes to {@code log}. */
@@ -27,16 +28,10 @@ public final class ChangeCursor {
         isIndex = log.order.isIndex();
         comparator = new CellComparator(log.order);
         block = runs.getFirst().block;
-        heap = new RunReader[runs.size()];
-        for (int runIndex = 0; runIndex < heap.length; runIndex++) {
-            RunReader run = runs.get(runIndex);
-            run.sequenceNumber = runIndex;
-            if (run.loadChange()) {
-                heap[heapSize++] = run;
-            }
-        }
-        for (int heapIndex = heapSize / 2 - 1; heapIndex >= 0; heapIndex--) {
-            siftDown(heapIndex, heap[heapIndex]);
+        this.runs = runs.toArray(new RunReader[0]); queue = new int[runs.size()];
+        for (int runIndex = 0; runIndex < queue.length; runIndex++) {
+            runs.get(runIndex).sequenceNumber = runIndex;
+            enqueueRun(runs.get(runIndex));
         }
     }
 
@@ -50,13 +45,24 @@ public final class ChangeCursor {
         if (block.isPacked) {
             long[] highKeys = block.highKeys;
             byte[] deleteFlags = block.deleteFlags;
+            long highKey = highKeys[index];
+            int flag = deleteFlags[index];
             int next = index + 1;
-            for (long highKey = highKeys[index], flag = deleteFlags[index];
-                    next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag; ) {
+            while (next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag) {
                 next++;
             }
             index = next - 1;
         }
+    }
+
+    /** Returns whether the orders of both cursors treat the first {@code fieldCount} fields alike. */
+    public boolean hasSameOrder(ChangeCursor other, int fieldCount) {
+        return log.order.hasSamePrefix(other.log.order, fieldCount);
+    }
+
+    /** Compares the first {@code fieldCount} fields of the current entries. Requires {@link #hasSameOrder}. */
+    public int comparePrefixes(ChangeCursor other, int fieldCount) throws IOException {
+        return comparator.comparePrefixes(block, index, other.block, other.index, fieldCount);
     }
 
     /** Moves from the current change of a rowid table to the first one from {@code rowid} on, and returns false at the end. */
@@ -125,67 +131,70 @@ public final class ChangeCursor {
 
     /** Advances until a change has been dropped or at most one run remains. */
     void skipToDroppedChange() throws IOException {
-        while (heapSize > 0 && !log.hasDroppedChanges) {
+        while (queueSize > 0 && !log.hasDroppedChanges) {
             advanceRange();
         }
     }
 
     /** Selects the run with the least key, and as many of its changes as precede those of all other runs. */
     private boolean advanceRange() throws IOException {
-        RunReader run = currentRun;
-        if (run == null || !run.loadChange()) {
-            if (heapSize == 0) {
-                index = endIndex;
-                return false;
-            }
-            run = heap[0];
-            siftDown(0, heap[--heapSize]);
-        } else if (heapSize > 0 && isBefore(heap[0], run)) {
-            RunReader previous = run;
-            run = heap[0];
-            siftDown(0, previous);
+        if (currentRun != null) {
+            enqueueRun(currentRun);
         }
+        if (queueSize == 0) {
+            index = endIndex;
+            return false;
+        }
+        RunReader run = queue[--queueSize];
         currentRun = run;
         block = run.block;
         index = run.index;
-        endIndex = findRangeEnd();
+        endIndex = block.count;
+        if (queueSize > 0) {
+            RunReader next = queue[queueSize - 1];
+            int found = comparator.searchCells(block, index + 1, endIndex, next.block, next.index, block.order.getFieldCount());
+            endIndex = found < 0 ? ~found : found;
+        }
         run.index = endIndex;
         return true;
     }
 
-    /** Also drops the changes of older runs that have the current key. */
-    private int findRangeEnd() throws IOException {
-        while (heapSize > 0) {
-            RunReader next = heap[0];
-            int found = comparator.searchCells(
-                    block, index, block.count, next.block, next.index, block.order.getFieldCount());
-            if (found != index) {
-                return found < 0 ? ~found : found;
+    /** Does nothing at the end of the run. Of two runs with the same next key, the older one drops that change. */
+    private void enqueueRun(RunReader addedRun) throws IOException {
+        for (RunReader run = addedRun; run.loadChange(); run.index++) {
+            run.highKey = run.block.highKeys[run.index];
+            int found = searchQueue(run);
+            if (found < 0) {
+                for (int slot = queueSize++; slot > ~found; slot--) {
+                    queue[slot] = queue[slot - 1];
+                }
+                queue[~found] = run.sequenceNumber;
+                return;
             }
             log.hasDroppedChanges = true;
-            next.index++;
-            siftDown(0, next.loadChange() ? next : heap[--heapSize]);
+            int olderNumber = Math.min(queue[found], run.sequenceNumber);
+            queue[found] = Math.max(queue[found], run.sequenceNumber);
+            run = runs[olderNumber];
         }
-        return block.count;
     }
 
-    private void siftDown(int startIndex, RunReader run) throws IOException {
-        int parent = startIndex;
-        for (int child = 2 * parent + 1; child < heapSize; child = 2 * parent + 1) {
-            if (child + 1 < heapSize && isBefore(heap[child + 1], heap[child])) {
-                child++;
+    /** Returns the index of the run with the same next key, or the complement of the insertion point. */
+    private int searchQueue(RunReader run) throws IOException {
+        int low = 0;
+        for (int high = queueSize; low < high; ) {
+            int middle = (low + high) >>> 1;
+            RunReader other = runs[queue[middle]];
+            int result = run.highKey != other.highKey
+                    ? (run.highKey < other.highKey ? -1 : 1)
+                    : comparator.compareKeys(run.block, run.index, other.block, other.index);
+            if (result == 0) {
+                return middle;
+            } else if (result < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
             }
-            if (isBefore(run, heap[child])) {
-                break;
-            }
-            heap[parent] = heap[child];
-            parent = child;
         }
-        heap[parent] = run;
-    }
-
-    private boolean isBefore(RunReader left, RunReader right) throws IOException {
-        int result = comparator.compareKeys(left.block, left.index, right.block, right.index);
-        return result < 0 || (result == 0 && left.sequenceNumber > right.sequenceNumber);
+        return ~low;
     }
 }

@@ -59,6 +59,11 @@ public final class KeyOrder {
         return isDescending[field];
     }
 
+    boolean hasSamePrefix(KeyOrder other, int fieldCount) {
+        return Arrays.equals(collations, 0, fieldCount, other.collations, 0, fieldCount)
+                && Arrays.equals(isDescending, 0, fieldCount, other.isDescending, 0, fieldCount);
+    }
+
     boolean isAscendingPair() {
         return collations.length == 2 && !isDescending[0] && !isDescending[1];
     }
@@ -222,12 +227,11 @@ public final class KeyOrder {
         byte[] bytes = record.getBytes();
         int offset = record.getFieldOffset(field);
         boolean ignoresCase = ignoresCase(record, field);
-        if (length >= prefixLength && !ignoresCase) {
-            // For seven bytes, this reads and then discards the byte before the field.
-            int end = offset + prefixLength;
-            long last = (long) Encoding.readInt(bytes, end - Long.BYTES) << Integer.SIZE
-                    | Integer.toUnsignedLong(Encoding.readInt(bytes, end - Integer.BYTES));
-            return prefixLength == PREFIX_LENGTH ? last & (-1L >>> Byte.SIZE) : last;
+        int start = Math.max(0, prefixLength - Long.BYTES);
+        if (!ignoresCase && length > start && offset + start <= bytes.length - Long.BYTES) {
+            long word = (long) Encoding.LONG_VIEW.get(bytes, offset + start);
+            word &= length - start < Long.BYTES ? (1L << (Byte.SIZE * (length - start))) - 1 : -1;
+            return Long.reverseBytes(word) >>> (Byte.SIZE * (start + Long.BYTES - prefixLength));
         }
         int significantLength = length;
         long prefix = 0;

@@ -9,6 +9,8 @@ class RunReader {
     int index;
     /** Among equal keys, the change of the run with the highest sequence number wins. */
     int sequenceNumber;
+ /** The high key of the next change, while the run waits in a {@link ChangeCursor}. */
+ long highKey;
 
     /** Opens the readers of one run. */
     interface Factory {

@@ -44,7 +44,7 @@ final class TreePage extends CellList {
     TreePage(PayloadStore payloads, CellComparator comparator) {
         super(payloads.order);
         this.payloads = payloads;
-        this.comparator = comparator;
+        this.comparator = comparator; maxLocalSize = payloads.maxLocalSize;
         pageSize = payloads.pages.pageSize;
         image = new byte[pageSize + PADDING_SIZE];
     }
@@ -132,10 +132,7 @@ final class TreePage extends CellList {
         }
     }
 
-    @Override
-    int getLocalCellSize(int index) {
-        return getCellSize(index) - (getPayloadSize(index) > payloads.maxLocalSize ? Integer.BYTES : 0);
-    }
+    
 
     @Override
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {
