@@ -3,11 +3,10 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.store.ParallelTasks;
 import dev.slicerelay.store.RowImages;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,25 +16,22 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Sorts the rows of one table and operation by primary key, in bounded memory.
  *
  * <p>A plan collects rows in storage order, which is unrelated to key order for random keys, reused row ids and batches that
- * capture has partitioned by hash. Each row then costs the office a page read and a page write, which is several times the
- * cost of a row in key order. The order affects only speed, so very large rows are not read, and go last.
+ * capture has partitioned by hash. SQL then needs a page read and a page write for each row, and a page merge must sort
+ * the rows in a temporary file even if only a few are out of order. The order affects only speed, so very large rows are not read, and go last.
  */
 final class KeySorter {
-    private static final int MAX_SAMPLES_PER_GROUP = 32;
-    private static final int MAX_SAMPLE_COUNT = 1 << 17;
-    private static final double MIN_ADJACENT_FRACTION = 0.6;
+
     private static final int GROUPS_PER_RUN = 32;
     private static final int BLOCK_BYTES = 16 * 1024;
     private static final int MAX_READ_ROW_BYTES = 1 << 20;
 
     private final RowImages images;
-    private final SortKeyEncoder encoder;
+    private final Table table;
 
     /** A row of a group. Its sort key is {@code prefix} followed by {@code suffix}, both unsigned. */
     record SortedRow(long prefix, byte[] suffix, RowGroup.Reference reference) implements Comparable<SortedRow> {
@@ -47,52 +43,43 @@ final class KeySorter {
 
     KeySorter(Table table, RowImages images) {
         this.images = images;
-        encoder = new SortKeyEncoder(table);
-    }
-
-    /**
-     * Returns whether most rows that are neighbors in a sample are neighbors by key as well. That also accepts ordered blocks
-     * of a few hundred rows in any sequence, as a parallel copy leaves them.
-     */
-    boolean isMostlyOrdered(int groupCount, IntFunction<RowGroup> groups) {
-        List<SortedRow> sample = new ArrayList<>();
-        int samplesPerGroup = Math.clamp(MAX_SAMPLE_COUNT / groupCount, 1, MAX_SAMPLES_PER_GROUP);
-        for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
-            RowGroup group = groups.apply(groupIndex);
-            int stride = Math.ceilDiv(group.rowCount(), samplesPerGroup);
-            // A fixed offset could match the period of an order that passes over the key range repeatedly.
-            int offset = Math.floorMod(Hashing.addLong(0, groupIndex), stride);
-            group.readReferences(offset, stride).forEach(reference -> sample.add(readSortKey(reference)));
-        }
-        int[] order = IntStream.range(0, sample.size()).toArray();
-        IntArrays.stableSort(order, (first, second) -> sample.get(first).compareTo(sample.get(second)));
-        long adjacentCount = IntStream.range(1, order.length)
-                .filter(rank -> order[rank] == order[rank - 1] + 1)
-                .count();
-        return adjacentCount >= MIN_ADJACENT_FRACTION * (order.length - 1);
+        this.table = table;
     }
 
     /** Passes the rows of the groups to {@code consumer} in key order. Sorted runs wait in {@code storage}. */
     void sortRows(
             int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage, Consumer<RowGroup.Reference> consumer) {
         PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparing(run -> run.head));
-        for (int start = 0; start < groupCount; start += GROUPS_PER_RUN) {
-            List<SortedRow> rows = new ArrayList<>();
-            for (int index = start; index < Math.min(groupCount, start + GROUPS_PER_RUN); index++) {
-                groups.apply(index).readReferences(0, 1).forEach(reference -> rows.add(readSortKey(reference)));
-            }
-            Collections.sort(rows);
-            runs.add(new Run(rows, storage));
-        }
-        for (Run run = runs.poll(); run != null; run = runs.poll()) {
+        Run[] sortedRuns = new Run[Math.ceilDiv(groupCount, GROUPS_PER_RUN)];
+        ParallelTasks.runTasks(
+                sortedRuns.length, run -> sortedRuns[run] = sortRun(run * GROUPS_PER_RUN, groupCount, groups, storage));
+        Collections.addAll(runs, sortedRuns);
+        for (Run run = runs.poll(); run != null; ) {
             consumer.accept(run.head.reference());
-            if (run.advanceHead()) {
+            if (!run.advanceHead()) {
+                run = runs.poll();
+            } else if (!runs.isEmpty() && runs.element().head.compareTo(run.head) < 0) {
                 runs.add(run);
+                run = runs.poll();
             }
         }
     }
 
-    private SortedRow readSortKey(RowGroup.Reference reference) {
+    private Run sortRun(int firstGroup, int groupCount, IntFunction<RowGroup> groups, SpillBuffer storage) {
+        SortKeyEncoder encoder = new SortKeyEncoder(table);
+        List<SortedRow> rows = new ArrayList<>();
+        for (int index = firstGroup; index < Math.min(groupCount, firstGroup + GROUPS_PER_RUN); index++) {
+            RowGroup group;
+            synchronized (this) {
+                group = groups.apply(index);
+            }
+            group.readReferences(0, 1).forEach(reference -> rows.add(readSortKey(reference, encoder)));
+        }
+        Collections.sort(rows);
+        return new Run(rows, storage);
+    }
+
+    private SortedRow readSortKey(RowGroup.Reference reference, SortKeyEncoder encoder) {
         byte[] key = reference.key();
         if (key != null) {
             encoder.encodeKey(key);
@@ -116,13 +103,22 @@ final class KeySorter {
             ByteWriter block = new ByteWriter();
             for (SortedRow row : rows) {
                 if (block.size() >= BLOCK_BYTES) {
-                    blocks.add(storage.writeBytes(block.toByteArray()));
-                    block.clear();
+                    storeBlock(block);
                 }
                 writeRow(row, block);
             }
-            blocks.add(storage.writeBytes(block.toByteArray()));
-            head = readRow();
+            storeBlock(block);
+            synchronized (storage) {
+                head = readRow();
+            }
+        }
+
+        /** Several threads create runs at once. */
+        private void storeBlock(ByteWriter block) {
+            synchronized (storage) {
+                blocks.add(storage.writeBytes(block.toByteArray()));
+            }
+            block.clear();
         }
 
         /** Returns false at the end. */

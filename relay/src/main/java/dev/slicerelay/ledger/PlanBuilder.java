@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Collects a difference, in any order, into a {@link Plan}.
  *
  * <p>A run of one table and operation has the groups of its {@link SharedSelection}s first, and then the listed rows. A {@link
- * KeySorter} sorts those if they are many and far from key order, or if the plan has selections.
+ * KeySorter} sorts those if they are many, or if the plan has selections.
  */
 public final class PlanBuilder implements DifferenceSink, AutoCloseable {
     private static final long GROUP_OVERHEAD_BYTES = 80;
@@ -110,7 +110,7 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         for (OpenGroup group : openGroups.values()) {
             group.storeRows();
             if (group.stored.size() > 2 || !selections.isEmpty()) {
-                sortIfNeeded(group);
+                sortRows(group);
             }
             groups.addAll(group.stored);
         }
@@ -135,17 +135,16 @@ public final class PlanBuilder implements DifferenceSink, AutoCloseable {
         }
     }
 
-    private void sortIfNeeded(OpenGroup group) {
+    private void sortRows(OpenGroup group) {
         List<Plan.StoredGroup> unsorted = List.copyOf(group.stored);
         IntFunction<RowGroup> reader = index -> unsorted.get(index).readGroup(storage);
         KeySorter sorter = new KeySorter(schema.getTable(group.table), images);
-        if (!selections.isEmpty() || !sorter.isMostlyOrdered(unsorted.size(), reader)) {
-            group.stored.clear();
-            try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
-                sorter.sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
-            }
-            group.storeRows();
+
+        group.stored.clear();
+        try (SpillBuffer runStorage = new SpillBuffer(spillDirectory, heapBytes)) {
+            sorter.sortRows(unsorted.size(), reader, runStorage, group::addSortedRow);
         }
+        group.storeRows();
     }
 
     /** Orders a table's updates before its inserts, because an update may free a unique value. */

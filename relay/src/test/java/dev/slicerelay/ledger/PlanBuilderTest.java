@@ -71,11 +71,11 @@ class PlanBuilderTest {
     }
 
     @Test
-    void orderedBlocksKeepTheirStorageOrder() throws IOException {
+    void orderedBlocksAreSorted() throws IOException {
         List<Integer> ids = SORTED_IDS.stream()
                 .sorted(Comparator.comparingLong(id -> Hashing.addLong(0, id / (GROUP_ROW_COUNT / 4))))
                 .toList();
-        assertThat(planEachOperation(1, ids).values()).containsExactly(ids, ids, ids);
+        assertThat(planEachOperation(1, ids).values()).containsExactly(SORTED_IDS, SORTED_IDS, SORTED_IDS);
     }
 
     /** Plans an insert, an update and a delete of each row, and returns the ids of each operation in the plan's order. */
