@@ -1,7 +1,6 @@
 package dev.slicerelay.sqlitefile;
 
 import java.io.IOException;
-import java.util.Arrays;
 
 /** Compares cells by their abbreviations, and reads their records only where those do not decide. */
 final class CellComparator {
@@ -72,8 +71,10 @@ final class CellComparator {
         int rightHeader = Encoding.skipVarint(rightBytes, right.bounds[rightIndex + 1]);
         int leftOffset = leftHeader + leftBytes[leftHeader];
         int rightOffset = rightHeader + rightBytes[rightHeader];
-        if (leftOffset < leftHeader || rightOffset < rightHeader
-                || left.getPayloadSize(leftIndex) > left.maxLocalSize || right.getPayloadSize(rightIndex) > right.maxLocalSize) {
+        if (leftOffset < leftHeader
+                || rightOffset < rightHeader
+                || left.getPayloadSize(leftIndex) > left.maxLocalSize
+                || right.getPayloadSize(rightIndex) > right.maxLocalSize) {
             return UNDECIDED;
         }
         for (int field = 0; field < fieldCount; field++) {
@@ -111,7 +112,8 @@ final class CellComparator {
     private static int compareBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         int index = 0;
         while (index <= length - Long.BYTES
-                && (long) Encoding.LONG_VIEW.get(left, leftOffset + index) == (long) Encoding.LONG_VIEW.get(right, rightOffset + index)) {
+                && (long) Encoding.LONG_VIEW.get(left, leftOffset + index)
+                        == (long) Encoding.LONG_VIEW.get(right, rightOffset + index)) {
             index += Long.BYTES;
         }
         for (; index < length; index++) {

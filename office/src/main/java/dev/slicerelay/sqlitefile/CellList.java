@@ -19,8 +19,9 @@ abstract class CellList {
     long[] lowKeys = highKeys;
 
     int count;
- /** A longer payload continues on overflow pages. */
- int maxLocalSize = Integer.MAX_VALUE;
+    /** A longer payload continues on overflow pages. */
+    int maxLocalSize = Integer.MAX_VALUE;
+
     final KeyOrder order;
 
     CellList(KeyOrder order) {
@@ -43,8 +44,6 @@ abstract class CellList {
         int offset = Encoding.skipVarint(bytes, bounds[index + 1]);
         return order.isIndex() ? offset : Encoding.skipVarint(bytes, offset);
     }
-
-    
 
     /** Points {@code reader} at the first {@code fieldCount} fields of an index entry. */
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {

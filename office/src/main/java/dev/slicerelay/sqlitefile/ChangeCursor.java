@@ -16,7 +16,7 @@ public final class ChangeCursor {
     private final boolean isIndex;
     private final CellComparator comparator;
     private final RunReader[] runs;
- /** The indexes of the unfinished runs other than {@link #currentRun}, in descending order of their next keys, which are distinct. */
+    /** The indexes of the unfinished runs other than {@link #currentRun}, in descending order of their next keys, which are distinct. */
     private final int[] queue;
 
     private int queueSize;
@@ -28,7 +28,8 @@ public final class ChangeCursor {
         isIndex = log.order.isIndex();
         comparator = new CellComparator(log.order);
         block = runs.getFirst().block;
-        this.runs = runs.toArray(new RunReader[0]); queue = new int[runs.size()];
+        this.runs = runs.toArray(new RunReader[0]);
+        queue = new int[runs.size()];
         for (int runIndex = 0; runIndex < queue.length; runIndex++) {
             runs.get(runIndex).sequenceNumber = runIndex;
             enqueueRun(runs.get(runIndex));
@@ -145,14 +146,15 @@ public final class ChangeCursor {
             index = endIndex;
             return false;
         }
-        RunReader run = queue[--queueSize];
+        RunReader run = runs[queue[--queueSize]];
         currentRun = run;
         block = run.block;
         index = run.index;
         endIndex = block.count;
         if (queueSize > 0) {
-            RunReader next = queue[queueSize - 1];
-            int found = comparator.searchCells(block, index + 1, endIndex, next.block, next.index, block.order.getFieldCount());
+            RunReader next = runs[queue[queueSize - 1]];
+            int found = comparator.searchCells(
+                    block, index + 1, endIndex, next.block, next.index, block.order.getFieldCount());
             endIndex = found < 0 ? ~found : found;
         }
         run.index = endIndex;

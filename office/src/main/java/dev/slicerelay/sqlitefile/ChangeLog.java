@@ -42,11 +42,17 @@ abstract class ChangeLog {
             sortSpilledBlocks();
         }
         sortBuffer();
+        mergeRuns(MAX_RUN_COUNT);
+    }
+
+    /** Leaves at most {@code maxRunCount} runs. */
+    final void mergeRuns(int maxRunCount) throws IOException {
         // Only adjacent runs are merged, so that their order still decides among equal keys.
-        for (int start = 0; runs.size() > MAX_RUN_COUNT; start = start + 2 < runs.size() ? start + 1 : 0) {
-            int groupSize = Math.min(MAX_RUN_COUNT, runs.size() - MAX_RUN_COUNT + 1);
+        for (int start = 0; runs.size() > maxRunCount; start = start + 2 < runs.size() ? start + 1 : 0) {
+            int groupSize = Math.min(MAX_RUN_COUNT, runs.size() - maxRunCount + 1);
             List<RunReader.Factory> group = runs.subList(start, Math.min(runs.size(), start + groupSize));
-            ChangeCursor cursor = new ChangeCursor(this, openReaders(group, true));
+            ChangeCursor cursor = new ChangeCursor(
+                    this, group.stream().map(RunReader.Factory::openLastReader).toList());
             RunWriter writer = new RunWriter(space, order);
             while (cursor.advanceChange()) {
                 writer.copyChange(cursor.block, cursor.index);

@@ -157,8 +157,13 @@ public final class ChangeSorter {
         return isEmpty;
     }
 
-    /** Sorts the changes added so far, which {@link #openCursor} otherwise does. More may be added afterwards. */
+    /** Sorts and merges the changes added so far, so that each later cursor only has to read them. More may be added afterwards. */
     public void sortChanges() throws IOException {
+        sortRuns();
+        cells.mergeRuns(1);
+    }
+
+    private void sortRuns() throws IOException {
         packedEntries.sortChanges();
         cells.sortChanges();
     }
@@ -174,7 +179,7 @@ public final class ChangeSorter {
     }
 
     private ChangeCursor createCursor(boolean readsRecords) throws IOException {
-        sortChanges();
+        sortRuns();
         List<RunReader> runs = packedEntries.openRuns(readsRecords);
         runs.addAll(cells.openRuns(readsRecords));
         return new ChangeCursor(cells, runs);

@@ -60,8 +60,12 @@ public final class KeyOrder {
     }
 
     boolean hasSamePrefix(KeyOrder other, int fieldCount) {
-        return Arrays.equals(collations, 0, fieldCount, other.collations, 0, fieldCount)
-                && Arrays.equals(isDescending, 0, fieldCount, other.isDescending, 0, fieldCount);
+        for (int field = 0; field < fieldCount; field++) {
+            if (collations[field] != other.collations[field] || isDescending[field] != other.isDescending[field]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean isAscendingPair() {

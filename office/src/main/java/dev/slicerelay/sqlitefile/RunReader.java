@@ -9,13 +9,18 @@ class RunReader {
     int index;
     /** Among equal keys, the change of the run with the highest sequence number wins. */
     int sequenceNumber;
- /** The high key of the next change, while the run waits in a {@link ChangeCursor}. */
- long highKey;
+    /** The high key of the next change, while the run waits in a {@link ChangeCursor}. */
+    long highKey;
 
     /** Opens the readers of one run. */
     interface Factory {
         /** If {@code readsRecords} is false, the caller uses only keys and delete flags. */
         RunReader openReader(boolean readsRecords);
+
+        /** Returns a reader that may free the storage of the changes that it has read. */
+        default RunReader openLastReader() {
+            return openReader(true);
+        }
     }
 
     RunReader(ChangeBlock block) {

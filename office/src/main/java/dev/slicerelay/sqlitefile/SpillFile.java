@@ -27,8 +27,12 @@ final class SpillFile implements Closeable {
 
     record Range(long position, int length) {}
 
-    /** The storage of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0. */
-    record Extent(List<Range> ranges, int changeCount, int byteCount) {
+    /**
+     * The storage of one block. A block of {@link PackedEntries} has no cells, and so a {@code byteCount} of 0.
+     *
+     * @param hasDifferences whether it stores its first entry, and then one byte for the difference to each next one
+     */
+    record Extent(List<Range> ranges, int changeCount, int byteCount, boolean hasDifferences) {
         boolean isPacked() {
             return byteCount == 0;
         }
@@ -40,6 +44,9 @@ final class SpillFile implements Closeable {
             .order(ByteOrder.nativeOrder());
     private final LongBuffer longs = buffer.asLongBuffer();
     private final IntBuffer integers = buffer.asIntBuffer();
+    /** The first element is always 0. */
+    private final byte[] differences = new byte[MAX_BLOCK_CHANGE_COUNT];
+
     private final Deque<Range> freeRanges = new ArrayDeque<>();
     private long size;
 
@@ -52,21 +59,44 @@ final class SpillFile implements Closeable {
     }
 
     Extent writeEntries(long[] entries, int fromIndex, int count) throws IOException {
-        Extent extent = new Extent(new ArrayList<>(2), count, 0);
-        longs.put(0, entries, fromIndex, count);
-        writeBuffer(extent, count * Long.BYTES);
+        int index = 1;
+        for (; index < count; index++) {
+            long difference = entries[fromIndex + index] - entries[fromIndex + index - 1];
+            if (difference != (byte) difference) {
+                break;
+            }
+            differences[index] = (byte) difference;
+        }
+        Extent extent = new Extent(new ArrayList<>(2), count, 0, index == count);
+        if (extent.hasDifferences) {
+            buffer.putLong(0, entries[fromIndex]).put(Long.BYTES, differences, 0, count);
+            writeBuffer(extent, Long.BYTES + count);
+        } else {
+            longs.put(0, entries, fromIndex, count);
+            writeBuffer(extent, count * Long.BYTES);
+        }
         return extent;
     }
 
     void readEntries(Extent extent, long[] target, int targetIndex) throws IOException {
-        readBuffer(extent.ranges.iterator(), extent.changeCount * Long.BYTES);
-        longs.get(0, target, targetIndex, extent.changeCount);
+        int count = extent.changeCount;
+        if (!extent.hasDifferences) {
+            readBuffer(extent.ranges.iterator(), count * Long.BYTES);
+            longs.get(0, target, targetIndex, count);
+            return;
+        }
+        readBuffer(extent.ranges.iterator(), Long.BYTES + count);
+        long entry = buffer.get(Long.BYTES, differences, 0, count).getLong(0);
+        for (int index = 0; index < count; index++) {
+            entry += differences[index];
+            target[targetIndex + index] = entry;
+        }
     }
 
     /** Writes the high keys, the low keys of an index, the cell offsets, the delete flags and the cells. */
     Extent writeBlock(ChangeBlock block) throws IOException {
         int count = block.count;
-        Extent extent = new Extent(new ArrayList<>(2), count, block.getByteCount());
+        Extent extent = new Extent(new ArrayList<>(2), count, block.getByteCount(), false);
         int keyCount = block.order.isIndex() ? 2 * count : count;
         int flagsOffset = keyCount * Long.BYTES + count * Integer.BYTES;
         longs.put(0, block.highKeys, 0, count).put(count, block.lowKeys, 0, keyCount - count);

@@ -7,6 +7,15 @@ import java.util.List;
 record SpilledRun(SpillFile file, KeyOrder order, List<SpillFile.Extent> extents) implements RunReader.Factory {
     @Override
     public RunReader openReader(boolean readsRecords) {
+        return createReader(readsRecords, false);
+    }
+
+    @Override
+    public RunReader openLastReader() {
+        return createReader(true, true);
+    }
+
+    private RunReader createReader(boolean readsRecords, boolean releasesExtents) {
         return new RunReader(new ChangeBlock(order)) {
             private int extentIndex;
             private long[] packedEntries = new long[0];
@@ -27,6 +36,9 @@ record SpilledRun(SpillFile file, KeyOrder order, List<SpillFile.Extent> extents
                 } else {
                     block.count = 0;
                     file.readBlock(extent, block, readsRecords || order.isIndex());
+                }
+                if (releasesExtents) {
+                    file.releaseExtent(extent);
                 }
                 return true;
             }

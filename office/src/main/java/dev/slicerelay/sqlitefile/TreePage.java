@@ -44,7 +44,8 @@ final class TreePage extends CellList {
     TreePage(PayloadStore payloads, CellComparator comparator) {
         super(payloads.order);
         this.payloads = payloads;
-        this.comparator = comparator; maxLocalSize = payloads.maxLocalSize;
+        this.comparator = comparator;
+        maxLocalSize = payloads.maxLocalSize;
         pageSize = payloads.pages.pageSize;
         image = new byte[pageSize + PADDING_SIZE];
     }
@@ -131,8 +132,6 @@ final class TreePage extends CellList {
             throw new DatabaseFormatException(pageNumber, "its b-tree has leaves at different depths");
         }
     }
-
-    
 
     @Override
     void wrapKey(int index, RecordReader reader, int fieldCount) throws IOException {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The layouts of the database's tables at one schema version, each read at first use. Not thread-safe.
  *
- * <p>This is the allowlist of a merge. A table that has anything but plain columns, NOT NULL, foreign keys and whole
+ * <p>This is the allowlist of a merge. A table that has anything but plain columns, NOT NULL, CHECK, foreign keys and whole
  * indexes of columns under built-in collations gets a decline reason for each operation that this affects.
  */
 final class LayoutCatalog {
@@ -99,13 +99,14 @@ final class LayoutCatalog {
 
     private static Map<Operation, String> findDeclineReasons(LocalTable table, List<String> triggers) {
         Map<Operation, String> reasons = new EnumMap<>(Operation.class);
-        String keyword =
-                SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("CHECK", "STRICT", "AUTOINCREMENT"));
-        // The only CHECK of the office's own tables is that their one row has the id 1.
-        if (keyword != null && !table.name().name().startsWith(SqlText.OWN_PREFIX)) {
-            addReason(reasons, "is declared with " + keyword, Operation.INSERT, Operation.UPDATE);
+        if (SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("AUTOINCREMENT")) != null) {
+            addReason(reasons, "is declared with AUTOINCREMENT", Operation.INSERT);
         }
         for (LocalColumn column : table.columns()) {
+            if (column.type().equalsIgnoreCase("ANY")
+                    && SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("STRICT")) != null) {
+                addReason(reasons, "is STRICT and has a column of type ANY", Operation.INSERT, Operation.UPDATE);
+            }
             if (column.generated()) {
                 addReason(reasons, "has the generated column " + column.name(), Operation.values());
             }

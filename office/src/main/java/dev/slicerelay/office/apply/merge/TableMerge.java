@@ -46,6 +46,7 @@ final class TableMerge implements ChangeListener {
     private EntryChanges[] allProjections = {};
     private EntryChanges[] preparedProjections = {};
     private EntryChanges[] unpreparedProjections = {};
+    private @Nullable RowConstraints constraints;
     private boolean isInsertPrepared;
     private long announcedUpdateCount;
     private long insertCount;
@@ -193,9 +194,16 @@ final class TableMerge implements ChangeListener {
 
     /** Merges the table and its indexes, and returns the number of inserted minus deleted rows. */
     long mergeChanges(DatabaseEditor editor, LayoutCatalog catalog) throws IOException, SQLException {
-        isInsertPrepared = !localFields.readSavedKeys() && unpreparedProjections.length == 0;
-        editor.mergeChanges(
-                catalog.getRootPage(layout.tree()), layout.tree().order(), rows.openCursor(editor, catalog), 0, this);
+        try (RowConstraints opened = RowConstraints.openConstraints(layout)) {
+            constraints = opened;
+            isInsertPrepared = !localFields.readSavedKeys() && unpreparedProjections.length == 0 && opened == null;
+            editor.mergeChanges(
+                    catalog.getRootPage(layout.tree()),
+                    layout.tree().order(),
+                    rows.openCursor(editor, catalog),
+                    0,
+                    this);
+        }
         rows.discardChanges();
         // An update of a missing row has become an insert, and an insert of a stored row an update.
         requireOperation(Operation.INSERT, insertCount);
@@ -263,10 +271,17 @@ final class TableMerge implements ChangeListener {
         if (restored != null) {
             Fields.finishRecord(restored, newRow);
         }
+        checkNewRow(rowid);
         for (EntryChanges projection : unpreparedProjections) {
             projection.addEntry(rowid, newRow);
         }
         return restored;
+    }
+
+    private void checkNewRow(long rowid) {
+        if (constraints != null) {
+            constraints.checkRow(rowid, newRow);
+        }
     }
 
     private @Nullable RecordWriter updateRow(long rowid, RecordReader oldRow, ChangeCursor change) throws IOException {
@@ -275,6 +290,7 @@ final class TableMerge implements ChangeListener {
         if (combined != null) {
             Fields.finishRecord(combined, newRow);
         }
+        checkNewRow(rowid);
         for (EntryChanges projection : allProjections) {
             projection.replaceEntry(rowid, oldRow, newRow);
         }

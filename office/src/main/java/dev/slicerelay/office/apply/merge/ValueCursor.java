@@ -68,8 +68,11 @@ final class ValueCursor {
         if (tree.isKeyedByRowid()) {
             return !isInteger || keys.seekRowid(integerValue);
         }
-        RecordReader value = readEntry();
-        while ((lastComparison = tree.order().compareRecords(value, Fields.readChange(keys, key), fieldCount)) > 0) {
+        boolean hasSameOrder = changes.hasSameOrder(keys, fieldCount);
+        while ((lastComparison = hasSameOrder
+                        ? changes.comparePrefixes(keys, fieldCount)
+                        : tree.order().compareRecords(readEntry(), Fields.readChange(keys, key), fieldCount))
+                > 0) {
             if (!keys.advanceChange()) {
                 return false;
             }

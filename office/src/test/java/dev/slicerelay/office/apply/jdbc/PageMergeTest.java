@@ -137,7 +137,6 @@ class PageMergeTest {
             CREATE TRIGGER audit AFTER INSERT ON product BEGIN SELECT 1; END  @ a trigger on INSERT
             CREATE INDEX short ON product (name) WHERE id < 5                 @ the index short
             CREATE INDEX folded ON product (lower(name))                      @ the index folded
-            ALTER TABLE product ADD COLUMN stock INTEGER CHECK (stock > 0)    @ CHECK
             ALTER TABLE product ADD COLUMN twice AS (id * 2)                  @ the generated column twice
             """)
     void localDefinitionCostsTheMergeOnlyOfItsOwnTable(String statement, String reason) throws SQLException {
@@ -148,6 +147,31 @@ class PageMergeTest {
         assertDeclined(reason, "+product|3|d|file|1");
 
         assertThat(office.queryRows("SELECT name FROM product WHERE id = 3")).containsExactly("file");
+    }
+
+    @Test
+    void checkConstraintCostsTheMergeOnlyIfARowViolatesIt() throws SQLException {
+        loadShop();
+        office.executeSql(
+                "ALTER TABLE product ADD COLUMN max_length INTEGER DEFAULT 4 CHECK (length(name) <= max_length AND id < 9)",
+                "UPDATE product SET max_length = 6 WHERE id = 1");
+
+        assertMerged("+product|3|d|file|1", "~product|1|a|jigsaw|1");
+        assertDeclined("CHECK constraint failed", "~product|2|b|jigsaw|1");
+        assertDeclined("CHECK constraint failed", "+product|9|e|rasp|1");
+
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED product|2", "PARKED product|9");
+    }
+
+    @Test
+    void strictTableIsMergedUnlessAValueHasAnotherType() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; amount numeric(10,2)"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount INTEGER) STRICT");
+
+        assertMerged("+item|1|2.00");
+        assertDeclined("cannot store REAL", "+item|2|2.50");
+
+        assertThat(office.listExceptions()).containsExactly("PARKED item|2");
     }
 
     @Test
