@@ -1,14 +1,13 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.rules.Compilation;
-import dev.slicerelay.rules.TableIdentity;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +70,9 @@ final class CatalogRecorder {
             triggers.createTriggers(uncapturedTables);
             return false;
         }
-        Optional<CatalogState> previous = CatalogState.findLatestState(snapshot);
+        Map<Long, TableFingerprint> previous = CatalogState.findLatestState(snapshot)
+                .map(CatalogState::indexTables)
+                .orElse(Map.of());
         Compilation pending = compilations.pending();
         CatalogState state = readState(
                 snapshot,
@@ -97,20 +98,12 @@ final class CatalogRecorder {
     private static CatalogState readState(
             Connection snapshot,
             Compilation compilation,
-            Optional<CatalogState> previous,
+            Map<Long, TableFingerprint> previous,
             @Nullable CatalogState pending)
             throws SQLException {
-        List<TableFingerprint> tables = new ArrayList<>();
-        for (TableIdentity identity : compilation.identities()) {
-            tables.add(TableFingerprint.readFingerprint(
-                    snapshot,
-                    identity,
-                    previous.flatMap(state -> state.findTable(identity.relationId()))
-                            .orElse(null)));
-        }
         return new CatalogState(
                 compilation.definition().id(),
-                tables,
+                TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous),
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
                 pending);
     }

@@ -8,7 +8,9 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +60,11 @@ record CatalogState(
         return MAPPER.valueToTree(this).toString();
     }
 
-    Optional<TableFingerprint> findTable(long tableId) {
-        return tables.stream()
-                .filter(table -> table.id() == tableId)
-                .findFirst()
-                .or(() -> pending == null ? Optional.empty() : pending.findTable(tableId));
+    /** Returns the fingerprints of the active and the pending tables, by object id. */
+    Map<Long, TableFingerprint> indexTables() {
+        Map<Long, TableFingerprint> tablesById = pending == null ? new HashMap<>() : pending.indexTables();
+        tables.forEach(table -> tablesById.put(table.id(), table));
+        return tablesById;
     }
 
     /** Returns this state or its pending one, whichever describes {@code id}. */

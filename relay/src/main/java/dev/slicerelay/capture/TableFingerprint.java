@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,11 +64,38 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
         }
     }
 
-    /** Reads the fingerprint in the snapshot of {@code connection}. {@code previous} is the last stored one. */
-    static TableFingerprint readFingerprint(
-            Connection connection, TableIdentity identity, @Nullable TableFingerprint previous) throws SQLException {
+    /**
+     * Reads the fingerprints of distinct tables in the snapshot of {@code connection}. No horizon is appended meanwhile, so it queries all
+     * tables together. {@code previous} has the last stored fingerprints, by object id.
+     */
+    static List<TableFingerprint> readFingerprints(
+            Connection connection, List<TableIdentity> identities, Map<Long, TableFingerprint> previous)
+            throws SQLException {
+        long[] tableIds =
+                identities.stream().mapToLong(TableIdentity::relationId).toArray();
+        Map<Long, Set<String>> typeVersions = readTypeVersions(connection, tableIds);
+        Map<Long, Map<Long, Leaf>> leaves = readLeaves(connection, identities, tableIds);
+        List<TableFingerprint> fingerprints = new ArrayList<>();
+        for (TableIdentity identity : identities) {
+            long id = identity.relationId();
+            fingerprints.add(createFingerprint(
+                    connection,
+                    identity,
+                    leaves.getOrDefault(id, Map.of()),
+                    typeVersions.getOrDefault(id, Set.of()),
+                    previous.get(id)));
+        }
+        return fingerprints;
+    }
+
+    private static TableFingerprint createFingerprint(
+            Connection connection,
+            TableIdentity identity,
+            Map<Long, Leaf> leaves,
+            Set<String> typeVersions,
+            @Nullable TableFingerprint previous)
+            throws SQLException {
         long tableId = identity.relationId();
-        Set<String> typeVersions = readTypeVersions(connection, tableId);
         TableFingerprint earlier =
                 requireNonNullElse(previous, new TableFingerprint(tableId, Map.of(), Set.of(), LabelHistory.EMPTY));
         long xid = earlier.typeVersions.containsAll(typeVersions)
@@ -75,29 +103,36 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
                 : Sql.queryLong(connection, Sql.getResource(TableFingerprint.class, "read-transaction-id.sql"));
         return new TableFingerprint(
                 tableId,
-                readLeaves(connection, identity),
+                leaves,
                 typeVersions,
                 typeVersions.isEmpty()
                         ? LabelHistory.EMPTY
                         : earlier.labels.readNext(connection, identity, earlier.typeVersions, xid));
     }
 
-    private static Map<Long, Leaf> readLeaves(Connection connection, TableIdentity identity) throws SQLException {
-        record LeafColumn(long leafId, Leaf leaf, Attribute attribute) {}
-        Map<Long, Leaf> leaves = new TreeMap<>();
+    private static Map<Long, Map<Long, Leaf>> readLeaves(
+            Connection connection, List<TableIdentity> identities, long[] tableIds) throws SQLException {
+        record LeafColumn(long tableId, long leafId, Leaf leaf, Attribute attribute) {}
+        Map<Long, TableIdentity> identitiesById =
+                identities.stream().collect(Collectors.toMap(TableIdentity::relationId, identity -> identity));
+        Map<Long, Map<Long, Leaf>> leaves = new HashMap<>();
         for (LeafColumn column : Sql.queryRows(
                 connection,
                 READ_LEAVES,
                 row -> new LeafColumn(
+                        row.getLong("root_id"),
                         row.getLong("id"),
                         new Leaf(
                                 row.getLong("relfilenode"),
                                 requireNonNullElse(row.getString("trigger_version"), ""),
                                 row.getInt("relnatts"),
                                 new ArrayList<>()),
-                        mapAttribute(row, identity)),
-                identity.relationId())) {
-            leaves.computeIfAbsent(column.leafId, _ -> column.leaf).attributes.add(column.attribute);
+                        mapAttribute(row, requireNonNull(identitiesById.get(row.getLong("root_id"))))),
+                (Object) tableIds)) {
+            leaves.computeIfAbsent(column.tableId, _ -> new TreeMap<>())
+                    .computeIfAbsent(column.leafId, _ -> column.leaf)
+                    .attributes
+                    .add(column.attribute);
         }
         return leaves;
     }
@@ -114,7 +149,16 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
     }
 
     static Set<String> readTypeVersions(Connection connection, long tableId) throws SQLException {
-        return Set.copyOf(Sql.queryRows(connection, READ_TYPE_VERSIONS, row -> row.getString(1), tableId));
+        return readTypeVersions(connection, new long[] {tableId}).getOrDefault(tableId, Set.of());
+    }
+
+    private static Map<Long, Set<String>> readTypeVersions(Connection connection, long[] tableIds) throws SQLException {
+        return Sql.queryRows(
+                        connection, READ_TYPE_VERSIONS, row -> Map.entry(row.getLong(1), row.getString(2)), (Object)
+                                tableIds)
+                .stream()
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toSet())));
     }
 
     /** Returns whether {@code laterVersions} has another version of one of this fingerprint's labels or composite types. */

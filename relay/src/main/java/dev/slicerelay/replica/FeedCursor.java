@@ -47,6 +47,7 @@ final class FeedCursor implements AutoCloseable {
     private boolean lacksRules;
 
     private boolean hasAnnouncedPolicy;
+    private Optional<Definitions> lastDefinitions = Optional.empty();
     private @Nullable Preparation preparation;
 
     FeedCursor(
@@ -127,6 +128,7 @@ final class FeedCursor implements AutoCloseable {
     /** Only the current catalog can be compiled, so a cursor that lacks the next horizon's definition skips to the latest. */
     private void crossCatalogChange(long nextDefinitionId) throws SQLException, IOException {
         Definitions latest = source.readDefinitions();
+        lastDefinitions = Optional.of(latest);
         Optional<Definition> next = latest.findDefinition(nextDefinitionId)
                 .or(() -> new Definitions(
                                 reader.getDefinition(), preparation == null ? null : preparation.getDefinition())
@@ -213,7 +215,10 @@ final class FeedCursor implements AutoCloseable {
         if (pendingId.isEmpty() || !isPreparing(pendingId.getAsLong())) {
             abandonPreparation();
             if (pendingId.isPresent()) {
-                source.readDefinitions().findDefinition(pendingId.getAsLong()).ifPresent(this::requirePreparation);
+                Optional<Definition> known =
+                        lastDefinitions.flatMap(last -> last.findDefinition(pendingId.getAsLong()));
+                (known.isPresent() ? known : source.readDefinitions().findDefinition(pendingId.getAsLong()))
+                        .ifPresent(this::requirePreparation);
             }
         }
     }
