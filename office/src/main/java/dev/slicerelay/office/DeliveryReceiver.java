@@ -157,7 +157,10 @@ final class DeliveryReceiver {
         if (queue == null || (rowCount < MIN_QUEUED_ROW_COUNT && !isMigration)) {
             return delivery;
         }
-        boolean mostlyDeletes = !isMigration && spool.getDeletedRowCount() > spool.getRowCount() / 2;
+        if (isMigration) {
+            return () -> queue.runInLockingTurn(isCancelled, delivery);
+        }
+        boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
         return () -> queue.runInTurn(() -> mostlyDeletes || isCancelled.getAsBoolean(), delivery);
     }
 

@@ -79,7 +79,16 @@ public final class MachineQueue {
 
     /** Runs {@code action} in a turn, or without one after the timeout or once {@code isCancelled} returns true. */
     public void runInTurn(BooleanSupplier isCancelled, Runnable action) {
-        try (FileChannel _ = awaitTurn(isCancelled)) {
+        runInTurn(turnCount, isCancelled, action);
+    }
+
+    /** As {@link #runInTurn}, for an {@code action} that holds the write lock throughout. It can take only half of the turns. */
+    public void runInLockingTurn(BooleanSupplier isCancelled, Runnable action) {
+        runInTurn(Math.ceilDiv(turnCount, 2), isCancelled, action);
+    }
+
+    private void runInTurn(int usableCount, BooleanSupplier isCancelled, Runnable action) {
+        try (FileChannel _ = awaitTurn(usableCount, isCancelled)) {
             action.run();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot close " + file, e);
@@ -87,7 +96,7 @@ public final class MachineQueue {
     }
 
     /** Returns the channel to close at the end of the turn. */
-    private @Nullable FileChannel awaitTurn(BooleanSupplier isCancelled) {
+    private @Nullable FileChannel awaitTurn(int usableCount, BooleanSupplier isCancelled) {
         FileChannel channel = null;
         try {
             channel = FileChannel.open(
@@ -97,19 +106,19 @@ public final class MachineQueue {
                     StandardOpenOption.WRITE,
                     LinkOption.NOFOLLOW_LINKS);
             requireOwnFile();
-            pollTurns(channel, isCancelled);
+            pollTurns(channel, usableCount, isCancelled);
         } catch (IOException e) {
             LOG.debug("Continuing without a turn from {}", file, e);
         }
         return channel;
     }
 
-    private void pollTurns(FileChannel channel, BooleanSupplier isCancelled) throws IOException {
+    private void pollTurns(FileChannel channel, int usableCount, BooleanSupplier isCancelled) throws IOException {
         long startNanos = System.nanoTime();
         long progressNanos = startNanos;
         ByteBuffer marker = ByteBuffer.allocate(Long.BYTES);
         boolean hasWaited = false;
-        while (!tryTakeTurn(channel, hasWaited)
+        while (!tryTakeTurn(channel, usableCount, hasWaited)
                 && !isCancelled.getAsBoolean()
                 && System.nanoTime() - progressNanos < timeout.toNanos()) {
             hasWaited = true;
@@ -135,19 +144,18 @@ public final class MachineQueue {
         }
     }
 
-    private boolean tryTakeTurn(FileChannel channel, boolean hasWaited) throws IOException {
-
+    private boolean tryTakeTurn(FileChannel channel, int usableCount, boolean hasWaited) throws IOException {
         int turn = 0;
-        while (turn < turnCount && !tryLockByte(channel, turn)) {
+        while (turn < usableCount && !tryLockByte(channel, turn)) {
             turn++;
         }
-        if (turn == turnCount) {
+        if (turn == usableCount) {
             // This only updates the modification time.
             channel.write(ByteBuffer.allocate(1), Long.BYTES);
         } else if (turn >= Math.max(1, turnCount / 3) || hasWaited) {
             channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime()), 0);
         }
-        return turn < turnCount;
+        return turn < usableCount;
     }
 
     private static boolean tryLockByte(FileChannel channel, int offset) throws IOException {
