@@ -18,7 +18,12 @@ public final class RowDecoder implements RowMapper<byte[]> {
     private final Surrogates surrogates;
     private final List<Column> definitions;
     private final boolean[] inKey;
-    private final boolean[] isCompared;
+    private final Schema schema;
+    private final int tableIndex;
+    private final List<Integer> columns;
+
+    /** Computed at first use, because it visits every foreign key and a binding creates decoders for every table. */
+    private boolean @Nullable [] isCompared;
 
     /** The values of one row, as {@link ValueCodec#readValue} returns them. */
     @FunctionalInterface
@@ -30,16 +35,24 @@ public final class RowDecoder implements RowMapper<byte[]> {
     RowDecoder(ValueCodec codec, Surrogates surrogates, Schema schema, int tableIndex, List<Integer> columns) {
         this.codec = codec;
         this.surrogates = surrogates;
+        this.schema = schema;
+        this.tableIndex = tableIndex;
+        this.columns = columns;
         Table table = schema.getTable(tableIndex);
         definitions = table.getColumns(columns);
         inKey = new boolean[columns.size()];
-        isCompared = new boolean[columns.size()];
-        Set<Integer> comparedColumns = schema.listComparedColumns(tableIndex);
         for (int index = 0; index < inKey.length; index++) {
-            Integer column = columns.get(index);
-            inKey[index] = table.keyColumns().contains(column);
-            isCompared[index] = comparedColumns.contains(column);
+            inKey[index] = table.keyColumns().contains(columns.get(index));
         }
+    }
+
+    private boolean[] findComparedColumns() {
+        Set<Integer> comparedColumns = schema.listComparedColumns(tableIndex);
+        boolean[] result = new boolean[columns.size()];
+        for (int index = 0; index < result.length; index++) {
+            result[index] = comparedColumns.contains(columns.get(index));
+        }
+        return result;
     }
 
     @Override
@@ -48,6 +61,9 @@ public final class RowDecoder implements RowMapper<byte[]> {
     }
 
     public byte[] decodeValues(ValueSource values) throws SQLException {
+        if (isCompared == null) {
+            isCompared = findComparedColumns();
+        }
         RowWriter output = new RowWriter(inKey.length);
         for (int index = 0; index < inKey.length; index++) {
             Object value = values.getValue(index);
