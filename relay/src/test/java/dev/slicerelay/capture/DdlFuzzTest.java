@@ -70,7 +70,7 @@ class DdlFuzzTest {
                 }
             }
             assertThat(trial.comparisonCount).isPositive();
-            LOG.warn("Seed {}: {} steps, {} comparisons", seed, executedSteps.size(), trial.comparisonCount);
+            LOG.info("Seed {}: {} steps, {} comparisons", seed, executedSteps.size(), trial.comparisonCount);
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed + " failed after: " + String.join(" | ", executedSteps), e);
         }
@@ -147,8 +147,10 @@ class DdlFuzzTest {
             long startNanos = System.nanoTime();
             resumed.complete(true);
             TestFeed.waitUntil(() -> {
-                if (isInTransaction(writer) && Sql.queryLong(main, COUNT_LOCKS + "NOT granted") > 0) {
-                    Sql.executeScript(writer, "COMMIT");
+                for (Connection connection : List.of(writer, main)) {
+                    if (isInTransaction(connection) && database.queryLong(COUNT_LOCKS + "NOT granted") > 0) {
+                        Sql.executeScript(connection, "COMMIT");
+                    }
                 }
                 return feed.sink.isCurrentAsOf(startNanos)
                         && feed.findPendingDefinition().isEmpty();
