@@ -69,7 +69,7 @@ final class PostgresReader implements SourceReader {
             throws SQLException, IOException {
         Horizon start = point.horizon();
         List<Horizon> horizons = Horizons.readRange(feed.getConnection(), start.getNumber(), start.getNumber() + 1);
-        if (horizons.size() < 2) {
+        if (horizons.size() < 2 || !horizons.getFirst().equals(start)) {
             throw new JournalGapException(start.position());
         }
         CatalogState nextState = readState(horizons.getLast());

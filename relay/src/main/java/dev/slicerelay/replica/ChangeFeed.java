@@ -152,7 +152,8 @@ public final class ChangeFeed implements AutoCloseable {
         Poll poll = source.pollSource(startHorizon, isBusy);
         // A new epoch may be that of a restored source, whose horizon of the same number is another one.
         boolean mustRead = isBusy || poll.epoch() != verifiedEpoch;
-        while (!current.isBlocked() && (mustRead || current.getHorizon() < poll.latestHorizon())) {
+        while (!current.isBlocked()
+                && (mustRead || current.lacksRules() || current.getHorizon() < poll.latestHorizon())) {
             current.advanceSink();
             recordHorizon(current);
             if (current.needsRebuild() || isStopping) {

@@ -72,6 +72,11 @@ final class FeedCursor implements AutoCloseable {
         return preparation == null ? getHorizon() : Math.min(getHorizon(), preparation.getOldestNeededHorizon());
     }
 
+    /** Returns true until an outdated checkpoint has had its first batch. Until then, its horizon may be of another history. */
+    boolean lacksRules() {
+        return lacksRules;
+    }
+
     boolean needsRebuild() {
         return state == State.INVALID;
     }
