@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Lists an office's slice at an earlier horizon: the current slice with the catch-up from that horizon undone. */
@@ -42,14 +43,18 @@ public final class PastSliceScanner implements DifferenceSink {
         try (SliceView view = ledger.openView(officeId);
                 SpillBuffer storage = ledger.createSpillBuffer()) {
             PastSliceScanner scanner = new PastSliceScanner(consumer, storage);
+            BitSet laterTables = new BitSet();
+            IntStream.range(0, view.getSchema().tables().size())
+                    .filter(table -> !ledger.hadTable(table, horizon))
+                    .forEach(laterTables::set);
             if (horizon < view.getPosition().horizon()
-                    && !ledger.writeCatchUp(view, horizon, new BitSet(), List.of(), scanner)) {
+                    && !ledger.writeCatchUp(view, horizon, laterTables, List.of(), scanner)) {
                 return false;
             }
             ledger.detachView(view);
             scanner.scanLostKeys();
             for (int table = 0; table < view.getSchema().tables().size(); table++) {
-                if (ledger.hadTable(table, horizon)) {
+                if (!laterTables.get(table)) {
                     scanner.scanTable(view, table);
                 }
             }
