@@ -464,8 +464,13 @@ public final class Mirror implements Slices, AutoCloseable {
         return graph.getActive().tables();
     }
 
+    /** Returns false during the load, during a batch, and after a failed write. */
+    public boolean isBetweenBatches() {
+        return state == State.COMMITTED || state == State.AWAITING_DEFINITION;
+    }
+
     private void requireBetweenBatches(String operation) {
-        requireState(state == State.COMMITTED || state == State.AWAITING_DEFINITION, operation);
+        requireState(isBetweenBatches(), operation);
     }
 
     private TableGraph getCommittedTable(int table) {

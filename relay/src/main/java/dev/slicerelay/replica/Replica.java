@@ -255,7 +255,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void writeCheckpoint() {
         checkpoint.join();
         Contents current = contents;
-        if (current != null && !lock.isWriteLocked()) {
+        if (current != null && current.mirror().isBetweenBatches()) {
             startCheckpoint(current);
             checkpoint.join();
         }
