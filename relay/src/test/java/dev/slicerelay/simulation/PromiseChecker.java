@@ -66,7 +66,10 @@ final class PromiseChecker {
                 || !editedRows.isEmpty()
                 || !before.exceptions().isEmpty()
                 || target.hasDanglingReference(officeId);
-        requirePromise(mayRefuse || after.exceptions().isEmpty(), () -> "P5: nothing explains " + after.exceptions());
+        // A table that returns keeps the refused deletes from the time when it left.
+        requirePromise(
+                mayRefuse || after.exceptions().keySet().stream().allMatch(wire::wasRetired),
+                () -> "P5: nothing explains " + after.exceptions());
         if (!before.position().equals(Position.NONE)) {
             checkTransition(source.getState(before.position()), target);
         }

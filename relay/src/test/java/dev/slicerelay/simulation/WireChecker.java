@@ -37,6 +37,10 @@ final class WireChecker {
         connectionStateIndex = source.getIssuedStates().size() - 1;
     }
 
+    boolean wasRetired(RowId id) {
+        return retiredRows.contains(id);
+    }
+
     void addKnownRows(Set<RowId> rows) {
         knownRows.addAll(rows);
     }

@@ -72,8 +72,11 @@ public final class ClusterFixture implements AfterEachCallback {
         cluster = LocalCluster.create(launcher, ClusterFixture::runInProcess, source);
     }
 
-    /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command. */
+    /** Saves the start of a JVM, which costs 1 to 2 s of CPU time for each command, unless the launcher is another build's. */
     static CommandResult runInProcess(List<String> arguments) {
+        if (Boolean.getBoolean("slicerelay.otherBuild")) {
+            return Launcher.fromSystemProperty().runCommand(arguments);
+        }
         StringWriter stdout = new StringWriter();
         StringWriter stderr = new StringWriter();
         int exitStatus =
