@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class CopyText {
     private final boolean[] trimmedColumns;
     private final ByteWriter unescaped = new ByteWriter();
     private RowWriter writer;
+    private @Nullable UnaryOperator<byte[]> keyAppender;
 
     private CopyText(List<Column> columns, IntPredicate isCompared) {
         this.columns = columns.toArray(Column[]::new);
@@ -33,7 +35,19 @@ public final class CopyText {
 
     /** Returns a converter for all columns of the table at index {@code table}. */
     public static CopyText forRows(Schema schema, int table) {
+
         return new CopyText(schema.getTable(table).columns(), schema.listComparedColumns(table)::contains);
+    }
+
+    /** Returns a parser of the columns that the source has, which appends the table's {@link SyntheticKey} if it has one. */
+    public static CopyText forSourceRows(Schema schema, int table) {
+        return forSourceRows(schema.getTable(table), schema.listComparedColumns(table)::contains);
+    }
+
+    static CopyText forSourceRows(Table table, IntPredicate isCompared) {
+        CopyText parser = new CopyText(table.getSourceColumns(), isCompared);
+        parser.keyAppender = table.hasSyntheticKey() ? SyntheticKey.createAppender(table.getSourceColumns()) : null;
+        return parser;
     }
 
     /** Returns a converter for the key columns of {@code table}, in key order. */
@@ -57,7 +71,7 @@ public final class CopyText {
             if (column < columns.length || start <= end) {
                 throw new MalformedDataException("COPY line does not have exactly " + columns.length + " fields");
             }
-            return writer.finishRow();
+            return finishRow();
         } catch (MalformedDataException e) {
             throw discardRow(e);
         }
@@ -78,7 +92,7 @@ public final class CopyText {
                     addValue(column, text, 0, text.length);
                 }
             }
-            return writer.finishRow();
+            return finishRow();
         } catch (MalformedDataException e) {
             throw discardRow(e);
         }
@@ -156,6 +170,10 @@ public final class CopyText {
     private void addValue(int column, byte[] text, int start, int end) {
         int valueEnd = trimmedColumns[column] ? NumberText.trimFraction(text, start, end) : end;
         PostgresText.parseValue(columns[column], text, start, valueEnd - start, writer);
+    }
+
+    private byte[] finishRow() {
+        return keyAppender == null ? writer.finishRow() : keyAppender.apply(writer.finishRow());
     }
 
     private MalformedDataException discardRow(MalformedDataException cause) {

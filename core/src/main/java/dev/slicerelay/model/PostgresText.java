@@ -132,14 +132,26 @@ public final class PostgresText {
                 .toList();
     }
 
-    /** Returns the key for {@code values}, which a user may have typed, or throws {@link ConfigurationException}. */
+    /**
+     * Returns the key for {@code values}, which a user may have typed, or throws {@link ConfigurationException}. In a table with
+     * a {@link SyntheticKey}, all values of a row, with NULL as that word, stand for its first copy.
+     */
     public static byte[] parseKey(Table table, List<String> values) {
-        List<Column> columns = table.getColumns(table.keyColumns());
+        boolean isWholeRow =
+                table.hasSyntheticKey() && !String.join(",", values).matches("\\\\x\\p{XDigit}{40}");
+        List<Column> columns = isWholeRow ? table.getSourceColumns() : table.getColumns(table.keyColumns());
         if (values.size() != columns.size()) {
             throw new ConfigurationException("the key of table " + table.getDisplayName() + " has the columns "
                     + columns.stream().map(Column::name).toList() + ", but the values are " + values);
         }
         try {
+            if (isWholeRow) {
+                byte[] image = CopyText.forSourceRows(table, _ -> true)
+                        .parseValues(index -> values.get(index).equals("NULL")
+                                ? null
+                                : normalizeInput(columns.get(index), values.get(index)));
+                return SyntheticKey.numberKey(RowWriter.extractKey(table, image), 1);
+            }
             return CopyText.forKeys(table).parseValues(index -> normalizeInput(columns.get(index), values.get(index)));
         } catch (MalformedDataException e) {
             throw new ConfigurationException(

@@ -6,7 +6,7 @@ import java.util.List;
  * A replicated table. Column lists hold indexes into {@code columns}.
  *
  * @param id identifies the table through renames, and when another table takes its name
- * @param keyColumns the primary key, or the NOT NULL unique key that replaces it
+ * @param keyColumns the primary key, the NOT NULL unique key that replaces it, or a {@link SyntheticKey}
  * @param uniqueKeys the other unique keys
  * @param indexes the plain, non-unique indexes
  */
@@ -33,6 +33,16 @@ public record Table(
     /** Returns whether {@code other} has the same column ids and types, so that a row has the same image in both. */
     public boolean hasSameLayout(Table other) {
         return Column.getLayout(columns).equals(Column.getLayout(other.columns));
+    }
+
+    public boolean hasSyntheticKey() {
+        return columns.getLast().id() == SyntheticKey.COLUMN.id()
+                && columns.getLast().name().equals(SyntheticKey.COLUMN.name());
+    }
+
+    /** Returns the columns that the source has, which have the same indexes as in {@link #columns}. */
+    public List<Column> getSourceColumns() {
+        return hasSyntheticKey() ? columns.subList(0, columns.size() - 1) : columns;
     }
 
     public List<Column> getColumns(List<Integer> columnIndexes) {

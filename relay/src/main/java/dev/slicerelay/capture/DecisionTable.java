@@ -76,18 +76,31 @@ final class DecisionTable {
         if (!diff.keepsKey()) {
             return Optional.of("its key has changed");
         }
-        for (Column column : before.table.columns()) {
+        if (after.table.hasSyntheticKey() && !addsOnlyNulls()) {
+            return Optional.of("it has no key, and its columns have changed");
+        }
+        for (Column column : before.table.getSourceColumns()) {
             // The rows in which that column failed are stored as unreadable.
             if (oldLeaf.getAttribute(column.id()).expressionId() != 0
                     && after.table.columns().stream().noneMatch(kept -> kept.id() == column.id())) {
                 return Optional.of("virtual column " + column.name() + " was removed");
             }
         }
-        return IntStream.range(0, after.table.columns().size())
+        return IntStream.range(0, after.table.getSourceColumns().size())
                 .filter(column -> !hasPredictedValues(oldLeaf, newLeaf, column))
                 .mapToObj(
                         column -> "column " + after.table.columns().get(column).name() + " has new values")
                 .findFirst();
+    }
+
+    /** Returns whether the sink's conversion keeps the values that a synthetic key is computed from. */
+    private boolean addsOnlyNulls() {
+        List<Column> columns = after.table.columns();
+        return IntStream.range(0, columns.size()).filter(diff::keepsValues).count()
+                        == before.table.columns().size()
+                && IntStream.range(0, columns.size())
+                        .allMatch(column ->
+                                diff.keepsValues(column) || columns.get(column).initialValue() == null);
     }
 
     /** Returns whether the sink's conversion gives {@code column} the values that it has in unwritten rows. */

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;
@@ -36,10 +37,12 @@ public final class Horizons {
 
     /**
      * Adds a transaction that appends a horizon if there are new records and the latest is older than {@code minimumInterval}.
+     * A new {@link Definition#computeClockPeriod clockPeriod} counts as a record.
      * It commits before the following statements, because other relays wait for it.
      */
-    static void addPoll(StatementPipeline pipeline, String coveredSnapshot, Duration minimumInterval) {
-        pipeline.addStatements(POLL, coveredSnapshot, minimumInterval.toMillis());
+    static void addPoll(
+            StatementPipeline pipeline, String coveredSnapshot, Duration minimumInterval, Duration clockPeriod) {
+        pipeline.addStatements(POLL, coveredSnapshot, minimumInterval.toMillis(), clockPeriod.toSeconds());
     }
 
     static Poll readPoll(StatementPipeline pipeline) throws SQLException {

@@ -51,7 +51,12 @@ final class NetChange implements Closeable {
     private final List<SpillFile> partitions = new ArrayList<>();
     private final List<TableBytes> upsertedImages = new ArrayList<>();
     private final List<TableBytes> deletedKeys = new ArrayList<>();
+    private final List<MultisetChange> multisetChanges = new ArrayList<>();
     private long memoryBytes;
+
+    /** In a table with a synthetic key, an image with a positive {@code count} of copies, or a key with a negative one. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record MultisetChange(int table, byte[] bytes, int count) {}
 
     private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
 
@@ -113,7 +118,7 @@ final class NetChange implements Closeable {
         }
     }
 
-    /** Makes at most one call to {@code sink} for each key. The tables of this object are {@code relations}, no two of which share a key. */
+    /** Makes at most one call to {@code sink} for each row. The tables of this object are {@code relations}, no two of which share a key. */
     void emitChanges(RowSink sink, List<LeafRelation> relations) throws IOException {
         reduceCounts();
         for (TableBytes image : upsertedImages) {
@@ -123,6 +128,15 @@ final class NetChange implements Closeable {
         for (TableBytes key : deletedKeys) {
             LeafRelation relation = relations.get(key.table);
             sink.deleteRow(relation.table(), relation.getPartition(), key.bytes);
+        }
+        for (MultisetChange change : multisetChanges) {
+            LeafRelation relation = relations.get(change.table);
+            for (int count = change.count; count > 0; count--) {
+                sink.upsertRow(relation.table(), relation.getPartition(), change.bytes);
+            }
+            for (int count = change.count; count < 0; count++) {
+                sink.deleteRow(relation.table(), relation.getPartition(), change.bytes);
+            }
         }
         emitPartitions(sink, relations);
     }
@@ -195,7 +209,10 @@ final class NetChange implements Closeable {
         counts.object2IntEntrySet().fastForEach(entry -> {
             TableBytes row = entry.getKey();
 
-            if (entry.getIntValue() > 0) {
+            if (tables.get(row.table).hasSyntheticKey()) {
+                multisetChanges.add(new MultisetChange(
+                        row.table, entry.getIntValue() > 0 ? row.bytes : extractKey(row).bytes, entry.getIntValue()));
+            } else if (entry.getIntValue() > 0) {
                 upsertedKeys.add(extractKey(row));
                 upsertedImages.add(row);
             } else {

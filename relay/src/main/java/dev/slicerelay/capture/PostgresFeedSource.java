@@ -46,6 +46,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     // Owned by the capture thread.
     private final ReadContext context;
     private String coveredSnapshot = "";
+    private Duration clockPeriod = Duration.ZERO;
     private @Nullable JournalPrefix prefetchedPrefix;
 
     /**
@@ -99,7 +100,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     @Override
     public Poll pollSource(long horizon, boolean isBusy) throws SQLException {
         try (StatementPipeline pipeline = new StatementPipeline(getConnection())) {
-            Horizons.addPoll(pipeline, coveredSnapshot, HORIZON_INTERVAL);
+            Horizons.addPoll(pipeline, coveredSnapshot, HORIZON_INTERVAL, clockPeriod);
             if (isBusy) {
                 JournalPrefix.addStatements(pipeline, horizon);
             }
@@ -231,6 +232,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     /** Returns the reader of the batches after {@code point}, whose catalog state the feed has reached. */
     JournalReader enterState(FeedPoint point) {
         triggerUpgrader.setState(point.state());
+        clockPeriod = point.definition().computeClockPeriod();
         return new JournalReader(source, RecordDecoder.forState(point), options.spillDirectory());
     }
 

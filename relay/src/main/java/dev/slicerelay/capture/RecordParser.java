@@ -52,9 +52,11 @@ final class RecordParser {
 
     RecordParser(Schema schema, int table, RecordLayouts layouts) {
         this.layouts = layouts;
-        columns = schema.getTable(table).columns();
-        keyColumns = schema.getTable(table).keyColumns();
-        copyText = CopyText.forRows(schema, table);
+        columns = schema.getTable(table).getSourceColumns();
+        keyColumns = schema.getTable(table).hasSyntheticKey()
+                ? List.of()
+                : schema.getTable(table).keyColumns();
+        copyText = CopyText.forSourceRows(schema, table);
         checks = columns.stream().map(column -> chooseCheck(column, layouts)).toArray(FieldCheck[]::new);
         fieldsByCount = new int[layouts.getMaxFieldCount() + 2][];
         delimiters = new int[layouts.getMaxFieldCount() + 2];
@@ -106,7 +108,7 @@ final class RecordParser {
     /** Returns the text of keys among which is that of {@code record}, or an empty list if they cannot be determined. */
     List<List<String>> listCandidateKeys(ByteBuffer record, long xid) {
         int fieldCount = findDelimiters(record);
-        List<List<String>> keys = List.of(List.of());
+        List<List<String>> keys = keyColumns.isEmpty() ? List.of() : List.of(List.of());
         for (int column : keyColumns) {
             List<String> values = listCandidateValues(record.array(), fieldCount, column, xid);
             if (keys.size() * values.size() > MAX_CANDIDATE_KEY_COUNT) {

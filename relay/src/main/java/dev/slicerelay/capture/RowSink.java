@@ -3,7 +3,8 @@ package dev.slicerelay.capture;
 import java.util.Set;
 
 /**
- * Receives the row changes of a batch. The last call for a key decides.
+ * Receives the row changes of a batch. The last call for a key decides, except that in a table with a
+ * {@link dev.slicerelay.model.SyntheticKey} each call adds or removes one copy of a row.
  *
  * <p>Each row belongs to the partition of its last upsert. A partition is named by the 32 bits of its object id.
  */

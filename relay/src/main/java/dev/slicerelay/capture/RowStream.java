@@ -31,35 +31,37 @@ final class RowStream {
                 tableIndex,
                 column -> "member." + Statements.quoteIdentifier(column.name()),
                 fromClause,
+                "",
                 images);
     }
 
-    /** Reads each column through the expression that {@code valueOf} returns. */
+    /** Reads each column through the expression that {@code valueOf} returns. {@code orderClause} may be empty. */
     static void streamRows(
             Connection connection,
             Schema schema,
             int tableIndex,
             Function<Column, String> valueOf,
             String fromClause,
+            String orderClause,
             Consumer<byte[]> images)
             throws SQLException {
         Table table = schema.getTable(tableIndex);
         Map<Column, String> failureTests = VirtualColumns.INSTALLED.readFailureTests(
                 connection, VirtualColumns.readColumns(connection, table), fromClause);
-        String query = table.columns().stream()
+        String query = table.getSourceColumns().stream()
                 .map(column -> VirtualColumns.formatValue(valueOf.apply(column), failureTests.get(column)))
                 .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
-        CopyText parser = CopyText.forRows(schema, tableIndex);
+        CopyText parser = CopyText.forSourceRows(schema, tableIndex);
         if (failureTests.isEmpty()) {
-            copyRows(connection, parser, query, images);
+            copyRows(connection, parser, query + orderClause, images);
             return;
         }
         String hasFailure = "(" + String.join(" OR ", failureTests.values()) + ")";
-        copyRows(connection, parser, query + " AND NOT " + hasFailure, images);
+        copyRows(connection, parser, query + " AND NOT " + hasFailure + orderClause, images);
         copyRows(
                 connection,
                 parser,
-                query + " AND " + hasFailure,
+                query + " AND " + hasFailure + orderClause,
                 image -> images.accept(UnreadableRows.markImage(image)));
     }
 

@@ -29,7 +29,10 @@ final class BulkLinker {
         List<Edge> edges = table.edges.stream().filter(range.nodes()::contains).toList();
         List<RuleMask> masks =
                 table.masks.stream().filter(range.nodes()::contains).toList();
-        masks.forEach(mask -> mask.reserveRows(range.toRow()));
+        for (RuleMask mask : masks) {
+            mask.reserveRows(range.toRow());
+            listBuilders.add(() -> mask.indexTimes(range.fromRow(), range.toRow()));
+        }
         for (Edge edge : edges) {
             edge.reserveRows(range.toRow());
             listBuilders.add(() -> edge.listChildren(range.fromRow(), range.toRow()));
@@ -75,6 +78,7 @@ final class BulkLinker {
                 }
                 for (int index = 0; columns != null && index < evaluators.size(); index++) {
                     task.masks().get(index).setValue(row, evaluators.get(index).applyAsInt(columns));
+                    task.masks().get(index).storeTimes(row, columns);
                 }
             }
             for (int index = 0; index < encoders.size(); index++) {

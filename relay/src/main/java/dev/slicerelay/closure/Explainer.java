@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +172,7 @@ final class Explainer {
         for (RuleMask seed : node.layer().seeds) {
             lines.add(formatFailure(
                     node,
-                    seed.rule,
+                    seed,
                     () -> seed.rule.selector() instanceof Rule.OfficeColumn selector
                             ? "its column " + getColumnName(seed.rule, selector) + " is "
                                     + formatValue(node, selector.column())
@@ -180,7 +181,7 @@ final class Explainer {
         for (Flow input : node.layer().inputs) {
             String sourceName = input.source().table.rows.table.getDisplayName();
             if (input instanceof Flow.ToChildren flow) {
-                lines.add(formatFailure(node, flow.mask().rule, () -> {
+                lines.add(formatFailure(node, flow.mask(), () -> {
                     Node parent = new Node(flow.source(), flow.edge().getParent(node.row()));
                     if (!hasRow(parent.layer().table, parent.row())) {
                         return "it references no row of " + sourceName + formatEdge(flow.edge());
@@ -191,15 +192,16 @@ final class Explainer {
             } else if (input instanceof Flow.ToParent flow) {
                 lines.add(formatFailure(
                         node,
-                        requireNonNull(flow.mask()).rule,
+                        requireNonNull(flow.mask()),
                         () -> "no selected row of " + sourceName + " references it" + formatEdge(flow.edge())));
             }
         }
     }
 
-    private static String formatFailure(Node node, Rule rule, Supplier<String> selectorFailure) {
+    private static String formatFailure(Node node, RuleMask mask, Supplier<String> selectorFailure) {
+        Rule rule = mask.rule;
         Rule.Filter filter = rule.filter();
-        String cause = filter != null && !filter.predicate().test(readRow(node))
+        String cause = filter != null && !mask.createPredicate().test(readRow(node))
                 ? "it does not satisfy " + filter.sql()
                 : selectorFailure.get();
         return formatNode(node) + " is not selected by the rule on line " + rule.line() + ": " + cause;
@@ -247,6 +249,11 @@ final class Explainer {
 
     private static String formatNode(Node node) {
         TableGraph table = node.layer().table;
+        if (table.rows.table.hasSyntheticKey() && hasRow(table, node.row())) {
+            return IntStream.range(0, table.rows.table.getSourceColumns().size())
+                    .mapToObj(column -> formatValue(node, column))
+                    .collect(Collectors.joining(", ", table.rows.table.getDisplayName() + " (", ")"));
+        }
         return formatKey(table.rows.table, table.index.readKey(node.row()));
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.GraphPlan.LayerKey;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Schema;
@@ -38,6 +39,7 @@ final class GraphBuilder {
     private final List<TableGraph> tables;
     private final Storage storage;
     private final OfficeDirectory offices;
+    private final long nowMicros;
     private final Map<String, GraphNode> nodesByName;
     private final Set<GraphNode> usedNodes = new HashSet<>();
     private final List<Runnable> bindings = new ArrayList<>();
@@ -49,11 +51,13 @@ final class GraphBuilder {
             List<TableGraph> tables,
             Storage storage,
             OfficeDirectory offices,
+            long nowMicros,
             Map<String, GraphNode> nodesByName) {
         this.definition = definition;
         this.tables = tables;
         this.storage = storage;
         this.offices = offices;
+        this.nowMicros = nowMicros;
         this.nodesByName = nodesByName;
         schema = definition.schema();
         plan = new GraphPlan(definition);
@@ -145,7 +149,7 @@ final class GraphBuilder {
                 RuleMask.class,
                 Region.Kind.PLAIN,
                 nameMask(rule),
-                region -> new RuleMask(region, tables.get(rule.table()), rule, table, offices));
+                region -> new RuleMask(region, tables.get(rule.table()), rule, table, offices, nowMicros));
         bindings.add(() -> mask.bindRule(rule, table));
         return mask;
     }
@@ -244,7 +248,12 @@ final class GraphBuilder {
     private String describeColumns(int table, List<Integer> columns) {
         return tables.get(table).getId() + " "
                 + schema.getTable(table).getColumns(columns).stream()
-                        .map(column -> List.of(column.id(), column.kind(), column.scale(), column.sqlType()))
+                        .map(column -> List.of(
+                                column.id(),
+                                column.kind(),
+                                column.scale(),
+                                column.sqlType(),
+                                CaseFolding.computeSignature(List.of(column))))
                         .toList();
     }
 

@@ -39,6 +39,7 @@ final class KeyGraph implements AutoCloseable {
     private volatile @Nullable DefinitionGraph pending;
     private List<Stage> stages = List.of();
     private BuildQueue buildQueue;
+    private List<RuleMask> timeWindows = List.of();
 
     /** Whether the layers of the active definition do not determine the slices yet. */
     private boolean isActivating;
@@ -47,6 +48,7 @@ final class KeyGraph implements AutoCloseable {
     KeyGraph(Storage storage, OfficeDirectory offices, Definition definition, List<TableGraph> storedTables) {
         this.storage = storage;
         this.offices = offices;
+
         tables.addAll(storedTables);
         active = DefinitionGraph.withoutNodes(definition, storedTables);
         buildQueue = new BuildQueue(List.of(), List.of(), storage.getWorkers());
@@ -62,6 +64,17 @@ final class KeyGraph implements AutoCloseable {
 
     List<Stage> getStages() {
         return stages;
+    }
+
+    /** Returns whether a batch without writes can change a node. */
+    boolean readsClock() {
+        return !timeWindows.isEmpty();
+    }
+
+    /** Moves all time windows to {@code newMicros}. It follows the batch's writes, and precedes their linking. */
+    void setClock(long newMicros) {
+
+        timeWindows.forEach(mask -> mask.table.setClock(mask, newMicros));
     }
 
     BuildQueue getBuildQueue() {
@@ -165,7 +178,14 @@ final class KeyGraph implements AutoCloseable {
     }
 
     private DefinitionGraph openNodes(Definition definition, List<TableGraph> definitionTables) {
-        return new GraphBuilder(definition, definitionTables, storage, offices, nodesByName).buildGraph();
+        return new GraphBuilder(
+                        definition,
+                        definitionTables,
+                        storage,
+                        offices,
+                        storage.getPosition().createdMicros(),
+                        nodesByName)
+                .buildGraph();
     }
 
     /** Without nodes, the restored regions are unused until an activation takes those that it needs. */
@@ -196,6 +216,10 @@ final class KeyGraph implements AutoCloseable {
                                 && layer.equals(layer.stage.layers().getFirst())
                         ? Stream.of(layer.stage)
                         : Stream.empty())
+                .toList();
+        timeWindows = tables.stream()
+                .flatMap(table -> table.masks.stream())
+                .filter(RuleMask::readsClock)
                 .toList();
         buildQueue = new BuildQueue(tables, stages, storage.getWorkers());
     }

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +148,9 @@ public final class Mirror implements Slices, AutoCloseable {
 
     private static boolean hasSameOffices(Definition previous, Definition next) {
         return previous.schema().catalogId() == next.schema().catalogId()
+                && Objects.equals(
+                        previous.getOfficeIdColumn().caseFolding(),
+                        next.getOfficeIdColumn().caseFolding())
                 && TableDiff.between(previous.getOfficesTable(), next.getOfficesTable())
                         .keepsKey();
     }
@@ -270,9 +274,12 @@ public final class Mirror implements Slices, AutoCloseable {
         // Any exception leaves this state.
         state = State.FAILED;
         if (previousState == State.LOADING) {
+            graph.setClock(position.createdMicros());
             finishLoad();
         }
-        ChangeSet changes = previousState == State.WRITING ? finishBatch(position) : ChangeSet.EMPTY;
+        ChangeSet changes = previousState == State.WRITING || (previousState == State.COMMITTED && graph.readsClock())
+                ? finishBatch(position)
+                : ChangeSet.EMPTY;
         // An edge may reference ids that only its unfinished multisets would mark as used.
         storage.commitBatch(position, graph.getBuildQueue().isEmpty());
         state = State.COMMITTED;
@@ -285,7 +292,7 @@ public final class Mirror implements Slices, AutoCloseable {
             offices.toggleOffice(officesTable.readImage(row));
         }
         ParallelTasks.runTasks(
-                getTables().size(), table -> getTables().get(table).index.finishLoad());
+                getTables().size(), table -> getTables().get(table).rows.finishLoad());
         graph.publishActiveLayers();
         storage.getSets().reserveSpareMemory();
         offices.commitBatch();
@@ -294,6 +301,7 @@ public final class Mirror implements Slices, AutoCloseable {
     private ChangeSet finishBatch(Position position) {
         writer.finishWrites();
         toggleOffices();
+        graph.setClock(position.createdMicros());
         writer.linkWrittenRows();
         if (!offices.getResolvedMarkers().isEmpty()) {
             getTables().forEach(TableGraph::resolveNewOffices);

@@ -3,11 +3,13 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.condition.TimeBound;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Scalar;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -28,17 +30,26 @@ final class RuleMask extends GraphNode {
 
     private final Scalar hasMarkers;
     private final boolean isConstant;
+    /** One for each of the filter's comparisons with the clock. */
+    private final TimeIndex[] timeIndexes;
+
+    private List<TimeBound> timeBounds;
+    private long nowMicros;
     private Table layout;
     private ToIntFunction<Row> evaluator;
 
-    RuleMask(Region region, TableGraph table, Rule rule, Table layout, OfficeDirectory offices) {
+    RuleMask(Region region, TableGraph table, Rule rule, Table layout, OfficeDirectory offices, long nowMicros) {
         super(region);
         this.table = table;
         this.offices = offices;
         values = region.getMemory().createArray();
         hasMarkers = region.getMemory().createScalar();
         isConstant = isConstant(rule);
+        this.nowMicros = nowMicros;
         bindRule(rule, layout);
+        timeIndexes = timeBounds.stream()
+                .map(bound -> new TimeIndex(region.getMemory(), bound.computeThreshold(nowMicros)))
+                .toArray(TimeIndex[]::new);
         if (!isConstant) {
             table.masks.add(this);
         }
@@ -63,6 +74,7 @@ final class RuleMask extends GraphNode {
     void bindRule(Rule nextRule, Table nextLayout) {
         rule = nextRule;
         layout = nextLayout;
+        timeBounds = rule.listTimeBounds();
         evaluator = createEvaluator();
     }
 
@@ -70,10 +82,29 @@ final class RuleMask extends GraphNode {
         return isConstant ? OfficeSets.ALL : Math.max(OfficeSets.EMPTY, values.getInt(row));
     }
 
+    boolean readsClock() {
+        return timeIndexes.length > 0;
+    }
+
+    /** Sets the time of later evaluations, and visits the rows whose result that may change. */
+    void setClock(long newMicros, IntConsumer consumer) {
+        nowMicros = newMicros;
+        evaluator = createEvaluator();
+        for (int index = 0; index < timeIndexes.length; index++) {
+            timeIndexes[index].moveThreshold(
+                    timeBounds.get(index).computeThreshold(newMicros), getRowLimit(), consumer);
+        }
+    }
+
+    /** Returns the rule's filter at the time of the last batch. */
+    Predicate<Row> createPredicate() {
+        Rule.Filter filter = rule.filter();
+        return filter == null ? _ -> true : filter.createPredicate(nowMicros);
+    }
+
     /** Returns a function for one thread, whose results {@link #setValue} stores. */
     ToIntFunction<Row> createEvaluator() {
-        Rule.Filter filter = rule.filter();
-        Predicate<Row> predicate = filter == null ? _ -> true : filter.predicate();
+        Predicate<Row> predicate = createPredicate();
         if (!(rule.selector() instanceof Rule.OfficeColumn selector)) {
             return row -> predicate.test(row) ? OfficeSets.ALL : OfficeSets.EMPTY;
         }
@@ -84,9 +115,29 @@ final class RuleMask extends GraphNode {
         };
     }
 
-    /** Allows concurrent {@link #setValue} calls for distinct rows below {@code rowLimit}. */
+    /** Allows concurrent {@link #setValue} and {@link #storeTimes} calls for distinct rows below {@code rowLimit}. */
     void reserveRows(int rowLimit) {
         values.reserveBytes((long) rowLimit * Integer.BYTES);
+        for (TimeIndex index : timeIndexes) {
+            index.reserveRows(rowLimit);
+        }
+    }
+
+    /** Stores the times in the row's {@code columns}, which are null if it was deleted. {@link #indexTimes} must follow. */
+    void storeTimes(int row, @Nullable Row columns) {
+        for (int index = 0; index < timeIndexes.length; index++) {
+            timeIndexes[index].storeTime(
+                    row,
+                    columns == null ? TimeBound.MAX_TIME : timeBounds.get(index).getRowTime(columns));
+        }
+    }
+
+    void indexTimes(int fromRow, int toRow) {
+        for (TimeIndex index : timeIndexes) {
+            for (int row = fromRow; row < toRow; row++) {
+                index.indexRow(row);
+            }
+        }
     }
 
     /** Stores a result of an evaluator and returns whether it differs from the stored one. */
@@ -103,6 +154,8 @@ final class RuleMask extends GraphNode {
 
     /** Evaluates the row's {@code columns}, which are null if it was deleted, and returns whether the mask changed. */
     boolean updateRow(int row, @Nullable Row columns) {
+        storeTimes(row, columns);
+        indexTimes(row, row + 1);
         return setValue(row, columns == null ? OfficeSets.EMPTY : evaluator.applyAsInt(columns));
     }
 

@@ -93,6 +93,10 @@ final class StoredTable {
     }
 
     void loadRows(int partition, List<byte[]> images) {
+        if (table.hasSyntheticKey()) {
+            loadCopies(partition, images);
+            return;
+        }
         RowReader loadReader = new RowReader(table.columns());
         int firstRow = index.loadRows(
                 images.stream()
@@ -104,6 +108,40 @@ final class StoredTable {
                 IntStream.range(firstRow, firstRow + images.size()).forEach(row -> setPartition(row, partition));
             }
         }
+    }
+
+    /** The number of a copy depends on the earlier rows, so each is indexed at once. */
+    private synchronized void loadCopies(int partition, List<byte[]> images) {
+        writeCopies(images.stream()
+                .map(image -> new WriteGroup.Write(partition, null, image))
+                .toList());
+        changes.clear();
+    }
+
+    void finishLoad() {
+        if (!table.hasSyntheticKey()) {
+            index.finishLoad();
+        }
+    }
+
+    private void writeCopies(List<WriteGroup.Write> writes) {
+        CopyNumbering numbering = new CopyNumbering(this);
+        WriteGroup.Comparer comparer = new WriteGroup.Comparer(
+                table, index, IntStream.range(0, table.columns().size()).toArray());
+        for (WriteGroup.Write write : writes) {
+            WriteGroup.Write numbered = numbering.numberWrite(write);
+            comparer.compareWrites(List.of(numbered));
+            applyWrite(numbered);
+        }
+    }
+
+    /** Returns whether {@code partition} has {@code key} after the writes that have been applied. */
+    boolean hasRow(int partition, byte[] key) {
+        int row = index.findId(key);
+        return row != KeyIndex.NOT_FOUND
+                && index.getAddress(row) != ABSENT
+                && !deletedRows.contains(row)
+                && partitions.getInt(row) == partition;
     }
 
     private void setPartition(int row, int partition) {
@@ -125,6 +163,16 @@ final class StoredTable {
 
     /** {@code linkedColumns} are those that the key graph reads. */
     void applyQueuedWrites(int[] linkedColumns, Prefetcher prefetcher) {
+        if (table.hasSyntheticKey()) {
+            queuedGroups.forEach(group -> writeCopies(group.writes));
+        } else {
+            applyKeyedWrites(linkedColumns, prefetcher);
+        }
+        queuedWriteCount = 0;
+        queuedGroups.clear();
+    }
+
+    private void applyKeyedWrites(int[] linkedColumns, Prefetcher prefetcher) {
         ParallelTasks.runTasks(Math.ceilDiv(queuedGroups.size(), GROUPS_PER_TASK), task -> {
             WriteGroup.Comparer comparer = new WriteGroup.Comparer(table, index, linkedColumns);
             queuedGroups
@@ -142,8 +190,6 @@ final class StoredTable {
                 applyWrite(write);
             }
         }
-        queuedGroups.clear();
-        queuedWriteCount = 0;
     }
 
     /** Returns whether an earlier write of the queue has changed the row of {@code write}. */

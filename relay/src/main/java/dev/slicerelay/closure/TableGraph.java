@@ -229,6 +229,10 @@ final class TableGraph {
         return false;
     }
 
+    void setClock(RuleMask mask, long nowMicros) {
+        mask.setClock(nowMicros, row -> updateMask(mask, row, readColumns(row, reader)));
+    }
+
     private void updateMask(RuleMask mask, int row, @Nullable Row columns) {
         if (mask.coversRow(row) && mask.updateRow(row, columns)) {
             invalidateRow(row);

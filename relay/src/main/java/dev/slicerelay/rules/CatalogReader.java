@@ -176,7 +176,11 @@ final class CatalogReader {
         Collation collation = collations
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
-        return new SourceColumn(column.withInitialValue(InitialValues.readInitialValue(row)), type, collation);
+        return new SourceColumn(
+                column.withInitialValue(InitialValues.readInitialValue(row)),
+                type,
+                collation,
+                row.getBoolean("is_partition_key"));
     }
 
     private Optional<CaseFolding> readCaseFolding() throws SQLException {

@@ -4,7 +4,9 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,12 +21,27 @@ import java.util.TreeMap;
  *     {@code schema}, with only its key column and no foreign key.
  */
 public record Definition(long id, Schema schema, int officesTable, boolean officesTableReplicated, List<Rule> rules) {
+    private static final Duration CONTINUOUS_CLOCK_PERIOD = Duration.ofSeconds(15);
+
     public Definition {
         rules = List.copyOf(rules);
     }
 
     public Table getOfficesTable() {
         return schema.getTable(officesTable);
+    }
+
+    public Column getOfficeIdColumn() {
+        return getOfficesTable().columns().get(getOfficesTable().keyColumns().getFirst());
+    }
+
+    /** Returns the period at whose multiples the time windows need a horizon, on an idle source too. It is zero without a window. */
+    public Duration computeClockPeriod() {
+        return rules.stream()
+                .flatMap(rule -> rule.listTimeBounds().stream())
+                .map(bound -> bound.changesDaily() ? Duration.ofDays(1) : CONTINUOUS_CLOCK_PERIOD)
+                .min(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
     }
 
     /** Returns the tables that exist at offices, which have the same indexes as in {@link #schema}. */

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 public record DeliveredTable(long id, String name, SortedMap<Integer, String> columns) {
     static DeliveredTable fromTable(Table table) {
         SortedMap<Integer, String> columns = new TreeMap<>();
-        table.columns().forEach(column -> columns.put(column.id(), column.name()));
+        table.getSourceColumns().forEach(column -> columns.put(column.id(), column.name()));
         return new DeliveredTable(table.id(), table.getDisplayName(), columns);
     }
 

@@ -166,7 +166,14 @@ public final class Planner {
                 new ArrayList<>(catalog.findTable(table).orElseThrow().getColumnNames());
         table.columns().forEach(column -> excludedColumns.remove(column.name()));
         return new TablePlan(
-                table.getDisplayName(), Stream.concat(rules, references).toList(), excludedColumns);
+                table.getDisplayName(),
+                Stream.of(
+                                rules,
+                                references,
+                                Stream.of("(no key: replicated as whole rows)").filter(_ -> table.hasSyntheticKey()))
+                        .flatMap(reasons -> reasons)
+                        .toList(),
+                excludedColumns);
     }
 
     private String describeRule(Rule rule) {

@@ -70,6 +70,9 @@ final class PredicateCompiler {
         if (expression instanceof Constant constant) {
             return new Condition.Constant(Truth.of(constant.literal().equalsIgnoreCase("null")));
         }
+        if (expression instanceof Clock) {
+            return new Condition.Constant(Truth.FALSE);
+        }
         if (!(expression instanceof ColumnReference(SourceColumn column))) {
             return new Condition.HasResult(compileCondition(expression), Truth.UNKNOWN);
         }

@@ -44,9 +44,13 @@ public record Rule(int table, Selector selector, @Nullable Filter filter, int li
             this(sql, signature, _ -> predicate, List.of());
         }
 
-        public Predicate<Row> predicate() {
-            return predicates.apply(0);
+        public Predicate<Row> createPredicate(long nowMicros) {
+            return predicates.apply(nowMicros);
         }
+    }
+
+    public List<TimeBound> listTimeBounds() {
+        return filter == null ? List.of() : filter.timeBounds();
     }
 
     /** Returns the filter's signature, which is empty without a filter. */

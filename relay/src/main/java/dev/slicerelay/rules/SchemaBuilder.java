@@ -6,6 +6,7 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.SourceTable.Index;
@@ -136,18 +137,22 @@ final class SchemaBuilder {
     }
 
     private Table buildTable(SourceTable table) {
-        List<Integer> key = getColumnIndexes(table, excluded.chooseKey(table));
+        List<Column> allColumns = buildColumns(table);
+        List<Integer> keyIds = excluded.chooseKey(table);
+        List<Integer> key = keyIds.isEmpty() ? List.of(allColumns.size() - 1) : getColumnIndexes(table, keyIds);
         List<List<Integer>> uniqueKeys =
                 getIndexes(table, true).filter(columns -> !columns.equals(key)).toList();
         List<List<Integer>> indexes = getIndexes(table, false)
                 .filter(columns -> !columns.equals(key) && !uniqueKeys.contains(columns))
                 .toList();
-        return new Table(table.id(), table.namespace(), table.name(), buildColumns(table), key, uniqueKeys, indexes);
+        return new Table(table.id(), table.namespace(), table.name(), allColumns, key, uniqueKeys, indexes);
     }
 
     List<Column> buildColumns(SourceTable table) {
-        return excluded.getIncludedColumns(table)
-                .map(column -> buildColumn(table, column))
+        return Stream.concat(
+                        excluded.getIncludedColumns(table).map(column -> buildColumn(table, column)),
+                        Stream.of(SyntheticKey.COLUMN)
+                                .filter(_ -> excluded.chooseKey(table).isEmpty()))
                 .toList();
     }
 

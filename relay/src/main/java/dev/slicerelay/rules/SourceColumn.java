@@ -6,14 +6,15 @@ import dev.slicerelay.model.Column;
  * A column in the source's catalog.
  *
  * @param replicated the column as relays and offices see it
+ * @param isPartitionKey whether it decides the partition of a row, on any level
  */
-record SourceColumn(Column replicated, SourceType type, Collation collation) {
+record SourceColumn(Column replicated, SourceType type, Collation collation, boolean isPartitionKey) {
     int id() {
         return replicated.id();
     }
 
     SourceColumn withReplicated(Column column) {
-        return new SourceColumn(column, type, collation);
+        return new SourceColumn(column, type, collation, isPartitionKey);
     }
 
     String name() {

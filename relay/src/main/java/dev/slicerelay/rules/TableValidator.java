@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.MoneyText;
+import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.HashMap;
 import java.util.List;
@@ -135,10 +136,28 @@ final class TableValidator {
         }
         refusals.runStep(() -> excluded.requireIncluded(table, excluded.chooseKey(table), "the table's key"));
         if (table.getCandidateKeys().isEmpty() && table.refusal() == null) {
-            refusals.addError(origin.createError(
+            refusals.runStep(() -> requireMultiset(table, origin));
+        }
+    }
+
+    /** Each partition is copied by itself, so all copies of a row must be in the same one. */
+    private void requireMultiset(SourceTable table, Origin origin) {
+        excluded.requireIncluded(
+                table,
+                table.columns().stream()
+                        .filter(SourceColumn::isPartitionKey)
+                        .map(SourceColumn::id)
+                        .toList(),
+                "the partitioning of this table without a key");
+        if (excluded.getIncludedColumns(table).findAny().isEmpty()) {
+            throw origin.createError(table, "has no column to replicate");
+        }
+        if (excluded.getIncludedColumns(table)
+                .anyMatch(column -> column.name().equalsIgnoreCase(SyntheticKey.COLUMN.name()))) {
+            throw origin.createError(
                     table,
-                    "has neither a primary key nor a NOT NULL unique key; add one with ALTER TABLE "
-                            + table.getDisplayName() + " ADD PRIMARY KEY (...)"));
+                    "has no key, so offices need the column name " + SyntheticKey.COLUMN.name()
+                            + "; rename or exclude that column");
         }
     }
 

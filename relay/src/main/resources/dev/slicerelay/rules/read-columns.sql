@@ -57,7 +57,14 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
        (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
         WHERE adrelid = a.attrelid AND adnum = a.attnum AND a.attgenerated = ''
             AND (a.atthasmissing OR a.attrelid IN (SELECT partrelid FROM pg_partitioned_table))) AS declared_default,
-       a.attcollation
+       -- Each input of a partition key depends internally on its own table.
+    (a.attrelid, a.attname) IN (
+        SELECT coalesce(pg_partition_root(partrelid)::oid, 0), attname
+        FROM pg_partitioned_table
+        JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = partrelid AND refobjid = partrelid AND deptype = 'i'
+        JOIN pg_attribute ON attrelid = partrelid AND attnum = objsubid
+    ) AS is_partition_key,
+    a.attcollation
 FROM resolved r
 JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
 JOIN pg_attribute a ON a.attrelid = r.table_id AND a.attnum = r.number

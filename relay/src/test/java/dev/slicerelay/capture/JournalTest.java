@@ -187,7 +187,7 @@ class JournalTest {
             for (int version = 1; version <= pollCount; version++) {
                 database.execute("UPDATE item SET version = " + version);
                 try (StatementPipeline pipeline = new StatementPipeline(connection)) {
-                    Horizons.addPoll(pipeline, "", Duration.ZERO);
+                    Horizons.addPoll(pipeline, "", Duration.ZERO, Duration.ZERO);
                     JournalPrefix.addStatements(pipeline, horizon++);
                     assertThat(Horizons.readPoll(pipeline).latestHorizon()).isEqualTo(horizon);
                     JournalPrefix prefix = JournalPrefix.readResults(pipeline);
@@ -292,6 +292,7 @@ class JournalTest {
                         0,
                         Column::name,
                         "public.item member WHERE true",
+                        "",
                         image -> versions.add(reader.wrap(image).getLong(1)));
                 assertThat(versions).containsExactly(1L);
 

@@ -85,10 +85,8 @@ public record DefinitionVariant(
                         .toList(),
                 keys.stream()
                         .map(allKeys::get)
-                        .map(key -> new ForeignKey(
-                                key.name(),
+                        .map(key -> key.withEnds(
                                 tables.indexOf(key.childTable()),
-                                key.childColumns(),
                                 tables.indexOf(key.parentTable()),
                                 key.parentColumns()))
                         .toList());

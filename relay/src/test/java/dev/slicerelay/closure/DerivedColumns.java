@@ -71,7 +71,9 @@ public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
                         key.childTable(),
                         shiftColumns(key.childTable(), key.childColumns()),
                         key.parentTable(),
-                        shiftColumns(key.parentTable(), key.parentColumns())))
+                        shiftColumns(key.parentTable(), key.parentColumns()),
+                        key.enforced(),
+                        key.where()))
                 .toList();
         List<Rule> rules = base.rules().stream()
                 .map(rule -> shiftRule(base.schema(), rule))
@@ -102,13 +104,23 @@ public record DerivedColumns(Map<Integer, List<Column>> columnsByTable) {
                 ? new Rule.OfficeColumn(column + shift)
                 : rule.selector();
         Rule.Filter filter = rule.filter();
+        if (filter != null && filter.predicates() instanceof RandomConditions.Window window) {
+            List<Column> columns = Stream.concat(
+                            getColumns(rule.table()).stream(), base.getTable(rule.table()).columns().stream())
+                    .toList();
+            return new Rule(
+                    rule.table(),
+                    selector,
+                    RandomConditions.Window.createFilter(window.condition(), columns),
+                    rule.line());
+        }
         Rule.Filter shifted = filter == null
                 ? null
                 : new Rule.Filter(filter.sql(), filter.signature(), row -> {
                     List<Column> columns = base.getTable(rule.table()).columns();
                     RowWriter writer = new RowWriter(columns.size());
                     IntStream.range(0, columns.size()).forEach(column -> writer.addValue(row, column + shift));
-                    return filter.predicate().test(new RowReader(columns).wrap(writer.finishRow()));
+                    return filter.createPredicate(0).test(new RowReader(columns).wrap(writer.finishRow()));
                 });
         return new Rule(rule.table(), selector, shifted, rule.line());
     }

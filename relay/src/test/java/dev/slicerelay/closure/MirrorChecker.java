@@ -128,33 +128,39 @@ final class MirrorChecker {
             keysByAddress.put(address, key);
         });
         officeSlots = new BitSet();
-        new ReferenceEvaluator(mirror.getDefinition(), rows).computeSlices().forEach((officeId, expected) -> {
-            int slot = mirror.findOfficeSlot(officeId);
-            officeSlots.set(slot);
-            rows.keySet().stream()
-                    .skip(mirror.getPosition().horizon() * (slot + 1) % rows.size())
-                    .limit(2)
-                    .forEach(key -> {
-                        RowExplanation explanation =
-                                mirror.explainRow(slot, key.table(), key.getKey(), new ReentrantLock());
-                        assertThat(explanation.inSlice()).isEqualTo(expected.contains(key));
-                        assertThat(explanation.lines().getLast())
-                                .containsPattern(explanation.inSlice() ? "names the office|all offices" : "^no row");
-                    });
-            Set<RowKey> scanned = new HashSet<>();
-            for (int table = 0; table < mirror.getDefinition().schema().tables().size(); table++) {
-                mirror.scanRows(
-                        table,
-                        0,
-                        mirror.getRowLimit(table),
-                        slot,
-                        -1,
-                        (_, address) -> scanned.add(keysByAddress.get(address)));
-            }
-            assertThat(scanned).as("slice of office %s", officeId).isEqualTo(expected);
-            assertThat(states.entrySet())
-                    .allMatch(row -> row.getValue().slots().get(slot) == expected.contains(row.getKey()));
-        });
+        new ReferenceEvaluator(
+                        mirror.getDefinition(), rows, mirror.getPosition().createdMicros())
+                .computeSlices()
+                .forEach((officeId, expected) -> {
+                    int slot = mirror.findOfficeSlot(officeId);
+                    officeSlots.set(slot);
+                    rows.keySet().stream()
+                            .skip(mirror.getPosition().horizon() * (slot + 1) % rows.size())
+                            .limit(2)
+                            .forEach(key -> {
+                                RowExplanation explanation =
+                                        mirror.explainRow(slot, key.table(), key.getKey(), new ReentrantLock());
+                                assertThat(explanation.inSlice()).isEqualTo(expected.contains(key));
+                                assertThat(explanation.lines().getLast())
+                                        .containsPattern(
+                                                explanation.inSlice() ? "names the office|all offices" : "^no row");
+                            });
+                    Set<RowKey> scanned = new HashSet<>();
+                    for (int table = 0;
+                            table < mirror.getDefinition().schema().tables().size();
+                            table++) {
+                        mirror.scanRows(
+                                table,
+                                0,
+                                mirror.getRowLimit(table),
+                                slot,
+                                -1,
+                                (_, address) -> scanned.add(keysByAddress.get(address)));
+                    }
+                    assertThat(scanned).as("slice of office %s", officeId).isEqualTo(expected);
+                    assertThat(states.entrySet())
+                            .allMatch(row -> row.getValue().slots().get(slot) == expected.contains(row.getKey()));
+                });
     }
 
     private Map<RowKey, Change> decodeChanges(ChangeSet changes) {

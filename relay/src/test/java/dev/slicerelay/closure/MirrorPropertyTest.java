@@ -33,7 +33,22 @@ class MirrorPropertyTest {
     @MethodSource("getSeeds")
     void incrementalClosureEqualsEvaluationFromScratch(long seed) {
         Random random = new Random(Hashing.addLong(0, seed));
-        Definition definition = RandomDefinitions.createDefinition(random);
+        checkDefinition(seed, random, RandomDefinitions.createDefinition(random));
+    }
+
+    static LongStream getConditionSeeds() {
+        return getSeeds().filter(seed -> seed % 3 == 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("getConditionSeeds")
+    void timeWindowsAndConditionalReferencesEqualEvaluationFromScratch(long seed) {
+        Random random = new Random(Hashing.addLong(1, seed));
+        checkDefinition(
+                seed, random, RandomConditions.addConditions(random, RandomDefinitions.createDefinition(random)));
+    }
+
+    private void checkDefinition(long seed, Random random, Definition definition) {
         // About 63 of 100 possible offices exist at first, so the large databases grow past one word of slots.
         boolean isLarge = seed % 10 == 0;
         RandomDatabase database = new RandomDatabase(
@@ -44,7 +59,8 @@ class MirrorPropertyTest {
                 random.nextInt(4) > 0);
         try (Mirror mirror = Mirror.create(directory, definition)) {
             database.loadInto(mirror);
-            assertThat(mirror.commitBatch(new Position(1, 1, 0)).size()).isZero();
+            assertThat(mirror.commitBatch(RandomConditions.createPosition(1)).size())
+                    .isZero();
             runBatches(random, database, mirror, 10);
             mirror.startCheckpoint().join();
         }
@@ -112,6 +128,7 @@ class MirrorPropertyTest {
     }
 
     static ChangeSet commitNext(Mirror mirror) {
-        return mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
+        return mirror.commitBatch(
+                RandomConditions.createPosition(mirror.getPosition().horizon() + 1));
     }
 }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -190,9 +191,13 @@ public final class RandomDatabase {
         List<@Nullable String> parent =
                 decodeValues(key.parentTable(), RandomDefinitions.chooseElement(random, parents));
         for (int index = 0; index < key.childColumns().size(); index++) {
+            int column = key.parentColumns().get(index);
+            String value = parent.get(column);
+            boolean ignoresCase =
+                    schema.getTable(key.parentTable()).columns().get(column).caseFolding() != null;
             values.set(
                     key.childColumns().get(index),
-                    parent.get(key.parentColumns().get(index)));
+                    value != null && ignoresCase ? value.toUpperCase(Locale.ROOT) : value);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.slicerelay.closure;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.condition.BoundCondition;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.function.BiConsumer;
 /** Evaluates the slices from scratch, straight from their definition. It shares no logic with the closure. */
 public final class ReferenceEvaluator {
     private final Definition definition;
+    private final long nowMicros;
     private final Map<RowKey, Row> rows = new LinkedHashMap<>();
 
     /** For each foreign key, the parent of each child. */
@@ -26,9 +29,17 @@ public final class ReferenceEvaluator {
 
     private final Map<RowKey, ForeignKey> danglingReferences = new LinkedHashMap<>();
 
-    /** Both ends of each foreign key, and each office column and the office id, must have the same type. */
+    /**
+     * Both ends of each foreign key, and each office column and the office id, must have the same type.
+     * Only a reference to a case-insensitive key may have capitals.
+     */
     public ReferenceEvaluator(Definition definition, Map<RowKey, byte[]> images) {
+        this(definition, images, 0);
+    }
+
+    public ReferenceEvaluator(Definition definition, Map<RowKey, byte[]> images, long nowMicros) {
         this.definition = definition;
+        this.nowMicros = nowMicros;
         images.forEach((key, image) -> rows.put(
                 key, new RowReader(definition.schema().getTable(key.table()).columns()).wrap(image)));
         for (ForeignKey foreignKey : definition.schema().foreignKeys()) {
@@ -36,7 +47,12 @@ public final class ReferenceEvaluator {
             Map<RowKey, RowKey> parentsByChild = new LinkedHashMap<>();
             visitValues(foreignKey.parentTable(), foreignKey.parentColumns(), owners::put);
             visitValues(foreignKey.childTable(), foreignKey.childColumns(), (values, child) -> {
-                RowKey parent = owners.get(values);
+                if (!holdsReference(foreignKey, child)) {
+                    return;
+                }
+                RowKey parent = owners.get(values.stream()
+                        .map(value -> value.toLowerCase(Locale.ROOT))
+                        .toList());
                 if (parent == null) {
                     danglingReferences.put(child, foreignKey);
                 } else {
@@ -45,6 +61,15 @@ public final class ReferenceEvaluator {
             });
             parents.add(parentsByChild);
         }
+    }
+
+    private boolean holdsReference(ForeignKey key, RowKey child) {
+        return key.where() == null
+                || new BoundCondition(
+                                key.where().condition(),
+                                definition.schema().getTable(key.childTable()).columns())
+                        .createPredicate(0)
+                        .test(rows.get(child));
     }
 
     /** Returns the rows that reference a missing parent, each with one such foreign key. */
@@ -93,7 +118,7 @@ public final class ReferenceEvaluator {
     private void applyRule(Rule rule, String officeId, Set<RowKey> selected) {
         Rule.Filter filter = rule.filter();
         BiConsumer<RowKey, Boolean> selector = (key, matches) -> {
-            if (matches && (filter == null || filter.predicate().test(rows.get(key)))) {
+            if (matches && (filter == null || filter.createPredicate(nowMicros).test(rows.get(key)))) {
                 selected.add(key);
             }
         };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.DefinitionVariant;
 import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.RandomConditions;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
 import dev.slicerelay.closure.ReferenceEvaluator;
@@ -84,7 +85,21 @@ class DefinitionChangePropertyTest {
     @MethodSource("getSeeds")
     void slicesAndCatchUpsStayExact(long seed) throws IOException {
         random = new SplittableRandom(seed);
-        Definition base = RandomDefinitions.createDefinition(random);
+        checkVariants(seed, RandomDefinitions.createDefinition(random));
+    }
+
+    static LongStream getConditionSeeds() {
+        return getSeeds().filter(seed -> seed % 3 == 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("getConditionSeeds")
+    void timeWindowsAndConditionalReferencesStayExact(long seed) throws IOException {
+        random = new SplittableRandom(~seed);
+        checkVariants(seed, RandomConditions.addConditions(random, RandomDefinitions.createDefinition(random)));
+    }
+
+    private void checkVariants(long seed, Definition base) throws IOException {
         boolean isLarge = seed % 15 == 0;
         database = new RandomDatabase(
                 random, base, isLarge ? 30 : random.nextInt(2, 8), isLarge ? 150 : random.nextInt(2, 25), true);
@@ -92,7 +107,7 @@ class DefinitionChangePropertyTest {
         mirror = Mirror.create(directory.resolve("store"), states.getLast().definition());
         try {
             database.loadInto(mirror);
-            mirror.commitBatch(new Position(1, 1, 0));
+            mirror.commitBatch(RandomConditions.createPosition(1));
             openLedger();
             startCheckpoint();
             for (int step = 0; step < STEP_COUNT; step++) {
@@ -129,7 +144,16 @@ class DefinitionChangePropertyTest {
     private State readState(DefinitionVariant variant) {
         Definition definition = variant.createDefinition();
         Map<RowKey, byte[]> rows = variant.selectRows(database.copyRows());
-        return new State(variant, definition, rows, new ReferenceEvaluator(definition, rows).computeSlices());
+        return new State(
+                variant,
+                definition,
+                rows,
+                new ReferenceEvaluator(
+                                definition,
+                                rows,
+                                RandomConditions.createPosition(states.size() + 1L)
+                                        .createdMicros())
+                        .computeSlices());
     }
 
     private void prepareDefinition(DefinitionVariant variant) {
@@ -167,7 +191,7 @@ class DefinitionChangePropertyTest {
                 .filter(key -> !Arrays.equals(storedRows.get(key), next.rows().get(key)))
                 .forEach(key -> new RandomDatabase.Write(key, next.rows().get(key)).applyTo(mirror));
         states.add(next);
-        Position position = new Position(1, states.size(), 0);
+        Position position = RandomConditions.createPosition(states.size());
         nowNanos++;
         ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
         ledger.releaseHorizons(mirror::releaseHorizons);
@@ -257,7 +281,7 @@ class DefinitionChangePropertyTest {
     }
 
     private void checkCatchUp(String officeId, int fromHorizon) {
-        Position from = new Position(1, fromHorizon, 0);
+        Position from = RandomConditions.createPosition(fromHorizon);
         BitSet comparedTables = ledger.findTablesToCompare(from);
         comparedTables.stream()
                 .mapToObj(ledger.getSchema()::getTable)

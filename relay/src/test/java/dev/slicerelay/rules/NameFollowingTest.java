@@ -287,7 +287,7 @@ final class NameFollowingTest {
         Rule.Filter filter = requireNonNull(rule.filter());
 
         assertThat(fixture.readRows(installed.definition().schema(), rule.table()))
-                .map(filter.predicate()::test)
+                .map(filter.createPredicate(0)::test)
                 .containsExactly(true, true, false, false);
         assertThat(fixture.queryTexts("SELECT id FROM public.price WHERE " + filter.sql()))
                 .containsExactly("1", "2");

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Row;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -48,9 +50,12 @@ final class PredicateTest {
                 CREATE EXTENSION citext;
                 CREATE COLLATION folded (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
                 ALTER TABLE sample ADD "Odd ""Name" int, ADD active boolean, ADD title text COLLATE "en-x-icu", ADD due date,
-                  ADD seen timestamptz, ADD email citext, ADD nickname text COLLATE folded, ADD rank priority, ADD pair branch;
+                  ADD seen timestamptz, ADD email citext, ADD nickname text COLLATE folded, ADD rank priority, ADD pair branch,
+                    ADD local_time timestamp;
                 UPDATE sample SET "Odd ""Name" = nullif(id % 5, 0), active = nullif(id % 3, 0) = 1, title = chr(60 + id % 60) || '%',
-                  due = date '2024-01-01' + id, rank = (enum_range(NULL::priority))[id % 4]
+                  due = date '2024-01-01' + id,
+                    seen = CASE id WHEN 1 THEN 'infinity' WHEN 2 THEN '-infinity' ELSE timestamptz '2024-01-20Z' + nullif(id, 0) * interval '6h' END,
+                    local_time = timestamp '2024-01-20' + id * interval '12h', rank = (enum_range(NULL::priority))[id % 4]
                 """);
         rows = fixture.readRows(
                 fixture.compileRules("- {table: sample, all_offices: true}")
@@ -129,6 +134,43 @@ final class PredicateTest {
                 .hasMessageContainingAll("line 3", expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "due >= current_date",
+                "due = CURRENT_DATE - 30",
+                "due IN (current_date, 1 + current_date)",
+                "seen <= NOW ( )",
+                "seen > now() - interval '1 month'",
+                "current_timestamp - '1 year -3 days 04:00'::interval < seen",
+                "due BETWEEN (now() - interval '2' month)::date AND current_date + interval '1 mon 1 day 36 hours' - interval '1 month'",
+                "NOT (local_time < current_date + CAST('1.5 weeks' AS interval))",
+                "seen IS DISTINCT FROM now() + '6 hours'",
+                "now() >= DATE '2024-03-01' AND active"
+            })
+    void matchesPostgresOnTimeWindows(String predicate) throws SQLException {
+        Rule.Filter filter = compileFilter(predicate);
+        for (String time : List.of(
+                "2024-01-31T00:00:00Z",
+                "2024-02-29T23:59:59.999999Z",
+                "2024-03-30T12:00:00Z",
+                "2024-03-31T06:00:00Z",
+                "2025-02-28T18:00:00Z")) {
+            String now = "timestamptz '" + time + "'";
+            String expectedSql = predicate
+                    .replaceAll("(?i)now ?\\( ?\\)|current_timestamp", now)
+                    .replaceAll("(?i)current_date", "date(" + now + ")");
+            assertThat(rows.stream()
+                            .filter(filter.createPredicate(
+                                    ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time))))
+                            .map(row -> Long.toString(row.getLong(0)))
+                            .toList())
+                    .as("%s at %s", predicate, time)
+                    .isEqualTo(queryIds(expectedSql))
+                    .isEqualTo(queryIds(PredicateTokens.replaceClock(filter.sql(), now)));
+        }
+    }
+
     @Test
     void limitsDepthButNotLength() throws SQLException {
         assertThatThrownBy(() -> compileFilter("(".repeat(50_000) + "active")).hasMessageContaining("limit of 100");
@@ -162,7 +204,7 @@ final class PredicateTest {
     private void assertSameRows(String predicate, Rule.Filter filter) throws SQLException {
         List<String> expected = queryIds(predicate);
         assertThat(rows.stream()
-                        .filter(filter.predicate())
+                        .filter(filter.createPredicate(0))
                         .map(row -> Long.toString(row.getLong(0)))
                         .toList())
                 .as("%s", predicate)

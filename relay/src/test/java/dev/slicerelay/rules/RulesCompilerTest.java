@@ -235,7 +235,6 @@ final class RulesCompilerTest {
             child_of: account | parent_of: account           | 4 | exchange child_of and parent_of
             child_of: account | child_of: account, via: [id] | 4 | select one with via: [account_id]
             table: invoice    | table: invoice_1             | 4 | name its partitioned table invoice
-            table: invoice    | table: audit                 | 4 | ALTER TABLE audit ADD PRIMARY KEY
             [cost]            | [costs]                      | 6 | the nearest valid name is "cost"
             [cost]            | [code]                       | 6 | foreign key invoice_code_fkey needs it
             product: {exclude_columns: [cost] | invoice: {exclude_columns: [id]        | 6 | key needs it
@@ -272,6 +271,19 @@ final class RulesCompilerTest {
         assertThatThrownBy(() -> recompileAfter(script))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void tableWithoutKeyNeedsItsPartitionColumns() throws SQLException {
+        fixture.executeScript("""
+                CREATE TABLE visit (day int, hour int, note text) PARTITION BY LIST (day);
+                CREATE TABLE visit_1 PARTITION OF visit DEFAULT PARTITION BY LIST ((hour / 2))
+                """);
+        String rules = "- {table: visit, all_offices: true}\ntables: {visit: {exclude_columns: [note]}}";
+        assertThat(getTable(fixture.compileRules(rules).definition(), "visit").hasSyntheticKey())
+                .isTrue();
+        assertThatThrownBy(() -> fixture.compileRules(rules.replace("note", "hour")))
+                .hasMessageContaining("column hour of table visit cannot be excluded");
     }
 
     @Test

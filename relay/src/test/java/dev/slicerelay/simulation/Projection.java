@@ -146,7 +146,7 @@ final class Projection {
         return new Rule.Filter(filter.sql(), filter.signature(), row -> {
             byte[] baseImage = Images.encodeImage(
                     indexes.length, column -> indexes[column] < 0 ? null : Images.readValue(row, indexes[column]));
-            return filter.predicate().test(new RowReader(baseColumns).wrap(baseImage));
+            return filter.createPredicate(0).test(new RowReader(baseColumns).wrap(baseImage));
         });
     }
 }

@@ -117,7 +117,8 @@ public final class Migration {
     }
 
     public BoundSchema prepareTables() throws SQLException {
-        LocalCatalog catalog = removals.getCatalog();
+        changedCatalog = SyntheticKeyColumns.addMissingColumns(dialect, removals.getCatalog(), stored, schema);
+        LocalCatalog catalog = changedCatalog ? dialect.readCatalog() : removals.getCatalog();
         requireDistinctNames(catalog);
         Map<Integer, TableMapping> mappingsByTable = mapTables(catalog);
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
