@@ -35,7 +35,8 @@ public final class MachineQueue {
     private static final int WAIT_PER_POLL_INTERVAL = 16;
 
     private static final long CONTENTION_MILLIS = 3_000;
-    private static final int CHECKPOINT_TURN_COUNT = 3;
+    private static final int CHECKPOINT_TURN_COUNT = 4;
+    private static final int LARGE_CHECKPOINT_TURN_COUNT = 2;
 
     private final File file;
     private final int turnCount;
@@ -59,6 +60,11 @@ public final class MachineQueue {
         return createSharedQueue("-checkpoints.lock", CHECKPOINT_TURN_COUNT);
     }
 
+    /** Returns a separate queue for the checkpoints of large deliveries, since every WAL grows while its office waits. */
+    public static MachineQueue forLargeCheckpoints() {
+        return createSharedQueue("-large-checkpoints.lock", LARGE_CHECKPOINT_TURN_COUNT);
+    }
+
     private static MachineQueue createSharedQueue(String fileSuffix, int turnCount) {
         // Services with systemd's PrivateTmp share /dev/shm, but not the temporary directory.
         String directory =
@@ -73,8 +79,12 @@ public final class MachineQueue {
 
     /** Returns whether large deliveries have recently occupied most of the machine's cores. */
     public boolean isContended() {
+        return wasContendedWithin(CONTENTION_MILLIS);
+    }
+
+    public boolean wasContendedWithin(long maxAgeMillis) {
         // The file is empty until the first contention.
-        return Math.abs(System.currentTimeMillis() - file.lastModified()) < CONTENTION_MILLIS && file.length() > 0;
+        return Math.abs(System.currentTimeMillis() - file.lastModified()) < maxAgeMillis && file.length() > 0;
     }
 
     /** Runs {@code action} in a turn, or without one after the timeout or once {@code isCancelled} returns true. */

@@ -7,14 +7,12 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileLock;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +20,7 @@ import org.slf4j.LoggerFactory;
  * Copies a WAL into the database on its own thread and connection, without blocking any reader or writer. It first waits until the
  * machine has finished its large deliveries, and then for a turn among the machine's checkpoints.
  *
- * <p>Meanwhile it holds SQLite's checkpoint lock. By default an application checkpoints a WAL of 1,000 pages within its next commit,
- * which would delay that commit by seconds, and bypass the queue. It skips that if the lock is taken.
+ * <p>Meanwhile it holds the {@link CheckpointLock}. An application's commit would otherwise bypass the queue, and take seconds.
  */
 final class CheckpointPass {
     /** The first offices of a move commit before the machine is contended. */
@@ -42,14 +39,15 @@ final class CheckpointPass {
     private final boolean waitsForReaders;
     private final CompletableFuture<Boolean> demand = new CompletableFuture<>();
     private final CompletableFuture<?> end;
-    private final @Nullable FileLock checkpointLock;
-    private volatile boolean isAwaited;
+    private final CheckpointLock lock;
+    private volatile boolean skipsQueue;
     private volatile boolean followsLargeCommit;
     private volatile boolean blocked;
 
     /** Starts the pass. */
     CheckpointPass(
             DatabaseFiles files,
+            CheckpointLock lock,
             BooleanSupplier isMachineContended,
             boolean followsLargeCommit,
             boolean waitsForReaders) {
@@ -57,19 +55,10 @@ final class CheckpointPass {
         this.isMachineContended = isMachineContended;
         this.followsLargeCommit = followsLargeCommit;
         this.waitsForReaders = waitsForReaders;
-        checkpointLock = tryLockCheckpoints(files);
+        this.lock = lock;
+        lock.tryAcquireLock();
         end = CompletableFuture.runAsync(
                 this::runPass, Thread.ofPlatform().daemon().name("wal-checkpoint")::start);
-    }
-
-    /** The lock affects only speed, so a failure must not fail the commit that has started the pass. */
-    private static @Nullable FileLock tryLockCheckpoints(DatabaseFiles files) {
-        try {
-            return files.getWalIndex().tryLockCheckpoints();
-        } catch (IOException e) {
-            LOG.debug("Cannot take the checkpoint lock of {}", files.getPath(), e);
-            return null;
-        }
     }
 
     /** Runs one checkpoint that waits for nothing, and returns the number of frames that are now in the database. */
@@ -89,14 +78,19 @@ final class CheckpointPass {
         demand.complete(true);
     }
 
+    /** Also ends the wait for a turn. */
+    void startCopy() {
+        skipsQueue = true;
+        endPostponement();
+    }
+
     boolean isDone() {
         return end.isDone();
     }
 
     /** Returns whether another connection kept the pass from copying the last frames. */
     boolean awaitEnd() {
-        isAwaited = true;
-        endPostponement();
+        startCopy();
         end.join();
         return blocked;
     }
@@ -108,7 +102,8 @@ final class CheckpointPass {
         while (!demand.isDone() && isMachineContended.getAsBoolean() && hasFreeSpace()) {
             awaitDemand(CONTENTION_POLL_INTERVAL);
         }
-        MachineQueue.forCheckpoints().runInTurn(() -> isAwaited, this::copyLog);
+        MachineQueue queue = followsLargeCommit ? MachineQueue.forLargeCheckpoints() : MachineQueue.forCheckpoints();
+        queue.runInTurn(() -> skipsQueue, this::copyLog);
     }
 
     private void awaitDemand(Duration timeout) {
@@ -123,12 +118,14 @@ final class CheckpointPass {
     }
 
     private void copyLog() {
-        try (FileLock _ = checkpointLock) {
+        try {
             if (followsLargeCommit) {
                 prefetchLog();
             }
         } catch (IOException e) {
             LOG.debug("Cannot prepare the checkpoint of {}", files.getPath(), e);
+        } finally {
+            lock.releaseLock();
         }
         WalCheckpointer.runOrWarn(files, () -> {
             try (SqlSession session = SqliteSessions.openSession(

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.sqlitefile.wal.WalIndexHeader;
 import java.sql.SQLException;
@@ -37,12 +38,19 @@ public final class WalCheckpointer {
     /** After the writer has waited for readers in vain, it waits again after this time, or when the WAL has grown by half. */
     private static final Duration WAIT_INTERVAL = Duration.ofMinutes(1);
 
+    /** Somewhat below SQLite's default {@code wal_autocheckpoint}. */
+    private static final int RESERVED_PAGE_COUNT = 750;
+    /** The disk counts as shared for this long after checkpoints of different offices have overlapped. */
+    private static final long SHARED_DISK_MILLIS = 20_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
     private final DatabaseFiles files;
     private final SqlSession writer;
     private final BooleanSupplier isMachineContended;
     private final long pageSize;
+    private final CheckpointLock lock;
+    private final MachineQueue queue = MachineQueue.forCheckpoints();
     private Generation generation = new Generation(0);
     private @Nullable CheckpointPass pass;
 
@@ -95,6 +103,7 @@ public final class WalCheckpointer {
         this.files = files;
         this.writer = writer;
         this.pageSize = pageSize;
+        lock = new CheckpointLock(files);
     }
 
     /** Called after each commit. */
@@ -103,10 +112,10 @@ public final class WalCheckpointer {
         // After a large commit, the remainder of a finished pass is too large for the writer to copy.
         if (pass == null ? generation.isPassDue() : isLargeCommit && pass.isDone()) {
             pass = new CheckpointPass(
-                    files, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
+                    files, lock, isMachineContended, isLargeCommit, isLargeCommit || generation.isRestartOverdue());
             if (isLargeCommit && files.getPath().toFile().length() < MAX_EMPTY_FILE_BYTES) {
                 // All offices of a machine may be loading, and would otherwise checkpoint together once they are live.
-                pass.endPostponement();
+                pass.startCopy();
             }
         } else if (pass != null) {
             if (isLargeCommit) {
@@ -116,6 +125,12 @@ public final class WalCheckpointer {
                 // A postponed pass gets time to end before the writer has to wait for it.
                 pass.endPostponement();
             }
+        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize
+                && queue.wasContendedWithin(SHARED_DISK_MILLIS)) {
+            // An application would checkpoint seven times as often, and saturate a disk that many offices share.
+            lock.tryAcquireLock();
+        } else {
+            lock.releaseLock();
         }
     }
 
@@ -187,10 +202,12 @@ public final class WalCheckpointer {
         runOrWarn(files, () -> WalTruncation.tryTruncate(writer, Duration.ZERO));
     }
 
+    /** Also releases the checkpoint lock. */
     void awaitPass() {
         if (pass != null) {
             pass.awaitEnd();
         }
+        lock.releaseLock();
     }
 
     static void runOrWarn(DatabaseFiles files, SqlSession.SqlAction checkpoint) {

@@ -38,7 +38,9 @@ class WalCheckpointerTest {
                 "PRAGMA synchronous = OFF",
                 "PRAGMA wal_autocheckpoint = 0",
                 "CREATE TABLE item AS SELECT '' AS content");
+        System.setProperty(CheckpointLock.ENABLING_PROPERTY, "true");
         log = WriteAheadLog.openLog(file, writer, isMachineContended::get);
+        System.clearProperty(CheckpointLock.ENABLING_PROPERTY);
         for (int index = 0; index < readers.length; index++) {
             readers[index] = SqliteSessions.openSession(file.toString(), "BEGIN");
         }
