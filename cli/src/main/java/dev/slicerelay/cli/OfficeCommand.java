@@ -47,6 +47,19 @@ final class OfficeCommand implements Callable<Integer> {
     private boolean adopt;
 
     @Option(
+            names = "--proxy",
+            paramLabel = "URL",
+            description =
+                    "Reach the relays through this HTTP proxy: http://[USER:PASSWORD@]HOST:PORT. Default: $SLICERELAY_PROXY.")
+    private @Nullable String proxyUrl = System.getenv("SLICERELAY_PROXY");
+
+    @Option(
+            names = "--max-rate",
+            paramLabel = "RATE",
+            description = "Limit the download rate, such as 512kbit or 2Mbit.")
+    private @Nullable String maxRate;
+
+    @Option(
             names = "--no-page-merge",
             description = "Apply large deliveries to a SQLite file through SQL, which is several times slower.")
     private boolean noPageMerge;
@@ -69,6 +82,8 @@ final class OfficeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Office.Builder builder = Office.builder()
                 .relays(relays)
+                .proxy(proxyUrl)
+                .maxRate(maxRate)
                 .tokenFile(tokenFile)
                 .database(database)
                 .adopt(adopt)

@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A client's blocking connection to a relay. One thread may read while another writes, and any thread may close it. */
@@ -20,11 +22,17 @@ public final class FrameSocket implements AutoCloseable {
 
     private @Nullable ByteBuffer body;
     private long silenceMillis;
+    private @Nullable RateLimiter rateLimiter;
 
     FrameSocket(Socket socket, InputStream input, OutputStream output) {
         this.socket = socket;
         this.input = input;
         this.output = output;
+    }
+
+    /** Limits the rate of later reads. The delays do not count as silence. */
+    public void setRateLimiter(@Nullable RateLimiter limiter) {
+        rateLimiter = limiter;
     }
 
     /** Several threads may call this, except for a chunk, which takes two writes. */
@@ -48,17 +56,23 @@ public final class FrameSocket implements AutoCloseable {
         return message;
     }
 
-    /** Returns the next message, or null after {@code timeoutMillis} without data. The next call continues a frame. */
+    /**
+     * Returns the next message, or null after {@code timeoutMillis} without data or of delays by the rate limiter. The next call
+     * continues a frame.
+     */
     public @Nullable Message pollMessage(int timeoutMillis) throws IOException {
         socket.setSoTimeout(timeoutMillis);
         try {
             if (body == null) {
-                fillBuffer(header);
+                fillBuffer(header, Long.MAX_VALUE);
                 body = ByteBuffer.allocate(
                         MessageCodec.checkFrameLength(header.getInt(0), MessageCodec.MAX_RELAY_FRAME_BYTES));
                 header.clear();
             }
-            byte[] bytes = fillBuffer(body);
+            byte[] bytes = fillBuffer(body, TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+            if (body.hasRemaining()) {
+                return null;
+            }
             body = null;
             return MessageCodec.decodeMessage(bytes);
         } catch (SocketTimeoutException _) {
@@ -88,14 +102,22 @@ public final class FrameSocket implements AutoCloseable {
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Both buffers come from ByteBuffer.allocate.
-    private byte[] fillBuffer(ByteBuffer buffer) throws IOException {
-        while (buffer.hasRemaining()) {
-            int byteCount = input.read(buffer.array(), buffer.position(), buffer.remaining());
+    private byte[] fillBuffer(ByteBuffer buffer, long maxDelayNanos) throws IOException {
+        long totalDelayNanos = 0;
+        while (buffer.hasRemaining() && totalDelayNanos <= maxDelayNanos) {
+            int readSize = rateLimiter == null ? buffer.remaining() : rateLimiter.limitReadSize(buffer.remaining());
+            int byteCount = input.read(buffer.array(), buffer.position(), readSize);
             if (byteCount < 0) {
                 throw new EOFException("the relay closed the connection");
             }
             buffer.position(buffer.position() + byteCount);
             silenceMillis = 0;
+
+            if (rateLimiter != null) {
+                long delayNanos = rateLimiter.recordRead(byteCount, System.nanoTime());
+                LockSupport.parkNanos(delayNanos);
+                totalDelayNanos += delayNanos;
+            }
         }
         return buffer.array();
     }

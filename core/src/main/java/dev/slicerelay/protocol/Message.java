@@ -203,6 +203,16 @@ public sealed interface Message {
     /** Makes the office retry its parked, held and retained rows now. */
     record RetryParked() implements Message {}
 
+    /**
+     * Sent by an office. The relay echoes it between two deliveries, once the office has acknowledged everything that the source
+     * committed before the relay received it. It may omit the echo if it has a later check.
+     *
+     * @param sentMillis the office's clock, in milliseconds since 1970
+     */
+    record FreshnessCheck(long sentMillis) implements Message {
+        public static final int INTERVAL_MILLIS = 10_000;
+    }
+
     /** Replaces the office's token. */
     record NewToken(String token) implements Message {}
 

@@ -14,6 +14,7 @@ import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Message.Commit;
 import dev.slicerelay.protocol.Message.EndInspection;
 import dev.slicerelay.protocol.Message.ExceptionPage;
+import dev.slicerelay.protocol.Message.FreshnessCheck;
 import dev.slicerelay.protocol.Message.Heartbeat;
 import dev.slicerelay.protocol.Message.Hello;
 import dev.slicerelay.protocol.Message.InventoryPage;
@@ -94,6 +95,7 @@ public final class MessageCodec {
                         m.query().expectsDifferences());
             case InventoryPage m -> writeFields(output, 17, m.inspectionId(), m.data(), m.last());
             case EndInspection m -> writeFields(output, 18, m.inspectionId());
+            case FreshnessCheck m -> writeFields(output, 20, m.sentMillis());
             case NewSchema m -> writeFields(output, 19, SchemaCodec.encodeSchema(m.schema()));
         }
         return output.toByteArray();
@@ -181,6 +183,7 @@ public final class MessageCodec {
             case 17 -> new InventoryPage(input.readVarint(), input.readBytes(), input.readBoolean());
             case 18 -> new EndInspection(input.readVarint());
             case 19 -> new NewSchema(SchemaCodec.decodeSchema(input.readBytes()));
+            case 20 -> new FreshnessCheck(input.readVarint());
             default -> throw new MalformedDataException("unknown message type " + type);
         };
     }

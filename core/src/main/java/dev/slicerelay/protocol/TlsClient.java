@@ -32,11 +32,18 @@ public final class TlsClient {
     /** The class of a native provider, which decrypts four times as fast. The launcher sets it for offices on Linux. */
     private static final @Nullable String PROVIDER_CLASS = System.getProperty("slicerelay.tlsProvider");
 
+    private final @Nullable HttpProxy proxy;
     private final SSLContext context;
     private final SSLParameters parameters = new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
 
     /** Trusts only the certificate whose SHA-256 hash is {@code fingerprint}. */
     public TlsClient(String fingerprint) {
+        this(fingerprint, null);
+    }
+
+    /** Connects only through {@code proxy}, unless it is null. */
+    public TlsClient(String fingerprint, @Nullable HttpProxy proxy) {
+        this.proxy = proxy;
         try {
             context = PROVIDER_CLASS == null
                     ? SSLContext.getInstance(PROTOCOL)
@@ -60,14 +67,26 @@ public final class TlsClient {
     }
 
     /**
-     * Completes the handshake with the first address of {@code relay} that allows it, since a network may route only IPv4 or
-     * only IPv6. {@code timeoutMillis} limits each wait for the relay.
+     * Completes the handshake with the first address of {@code relay} or of the proxy that allows it, since a network may route
+     * only IPv4 or only IPv6. {@code timeoutMillis} limits each wait for the relay.
      */
     public FrameSocket connect(Endpoint relay, int timeoutMillis) throws IOException {
+        if (proxy == null) {
+            return connectToHost(relay, relay, timeoutMillis);
+        }
+
+        try {
+            return connectToHost(relay, proxy.getEndpoint(), timeoutMillis);
+        } catch (IOException e) {
+            throw new IOException("through proxy " + proxy + ": " + e.getMessage(), e);
+        }
+    }
+
+    private FrameSocket connectToHost(Endpoint relay, Endpoint peer, int timeoutMillis) throws IOException {
         IOException failure = null;
-        for (InetAddress address : InetAddress.getAllByName(relay.host())) {
+        for (InetAddress address : InetAddress.getAllByName(peer.host())) {
             try {
-                return connectToAddress(relay, address, timeoutMillis);
+                return connectToAddress(relay, new InetSocketAddress(address, peer.port()), timeoutMillis);
             } catch (IOException e) {
                 // A failed handshake says more than an unreachable address.
                 failure = failure == null || e instanceof SSLException ? e : failure;
@@ -76,12 +95,16 @@ public final class TlsClient {
         throw requireNonNull(failure);
     }
 
-    private FrameSocket connectToAddress(Endpoint relay, InetAddress address, int timeoutMillis) throws IOException {
+    private FrameSocket connectToAddress(Endpoint relay, InetSocketAddress address, int timeoutMillis)
+            throws IOException {
         Socket socket = new Socket();
         try {
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(timeoutMillis);
-            socket.connect(new InetSocketAddress(address, relay.port()), timeoutMillis);
+            socket.connect(address, timeoutMillis);
+            if (proxy != null) {
+                proxy.openTunnel(socket, relay);
+            }
             SSLSocket tls =
                     (SSLSocket) context.getSocketFactory().createSocket(socket, relay.host(), relay.port(), true);
             tls.setSSLParameters(parameters);

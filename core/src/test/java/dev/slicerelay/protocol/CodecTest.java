@@ -166,6 +166,7 @@ class CodecTest {
                 new Message.Welcome(generateSchema(random), random.nextLong(Long.MAX_VALUE), generateLong(random)),
                 new Message.Rejection(Message.Rejection.Reason.FOREIGN_HISTORY, "detail"),
                 new Message.Heartbeat(random.nextBoolean()),
+                new Message.FreshnessCheck(generateLong(random)),
                 new Message.Begin(position, generateLong(random), Integer.MAX_VALUE, generateLong(random)),
                 new Message.Chunk(3, Operation.UPDATE, BitSet.valueOf(generateBytes(random)), 5, generateBytes(random)),
                 new Message.Chunk(0, Operation.DELETE, null, 0, new byte[0]),

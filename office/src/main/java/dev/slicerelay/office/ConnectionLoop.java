@@ -10,6 +10,7 @@ import dev.slicerelay.office.apply.FatalDatabaseException;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.RateLimiter;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,14 +32,21 @@ final class ConnectionLoop {
     private static final int ROUTINE_REJECTION_COUNT = 10;
 
     private final TokenFile tokenFile;
+    private final @Nullable RateLimiter rateLimiter;
     private final OfficeSession session;
     private final CountDownLatch stopSignal;
     private final RelaySelector selector;
     private String loggedFailure = "";
 
-    ConnectionLoop(List<Endpoint> relays, TokenFile tokenFile, OfficeSession session, CountDownLatch stopSignal) {
+    ConnectionLoop(
+            List<Endpoint> relays,
+            TokenFile tokenFile,
+            @Nullable RateLimiter rateLimiter,
+            OfficeSession session,
+            CountDownLatch stopSignal) {
         this.stopSignal = stopSignal;
         this.tokenFile = tokenFile;
+        this.rateLimiter = rateLimiter;
         this.session = session;
         selector = new RelaySelector(
                 tokenFile.getToken().officeId(),
@@ -65,6 +73,7 @@ final class ConnectionLoop {
         try (SocketLink link = new SocketLink(connection.socket());
                 ProbeConnections probeConnections = new ProbeConnections()) {
             selector.onConnected(relay, new SocketProber(tokenFile, probeConnections));
+            connection.socket().setRateLimiter(rateLimiter);
             sendHello(connection, link);
             link.startWriter();
             do {
@@ -113,6 +122,7 @@ final class ConnectionLoop {
 
     private void receiveMessage(RelayConnection connection) throws IOException {
         long startMillis = getMonotonicMillis();
+        session.checkFreshnessIfDue();
         Message message = connection.socket().pollMessage(session.runTimers());
         if (message == null) {
             return;

@@ -10,6 +10,8 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.jdbc.OfficeDatabases;
 import dev.slicerelay.protocol.Endpoint;
+import dev.slicerelay.protocol.HttpProxy;
+import dev.slicerelay.protocol.RateLimiter;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,6 +55,7 @@ public final class Office implements AutoCloseable {
     private final String databaseTarget;
     private final boolean adopt;
     private final long minMergedRowCount;
+    private final @Nullable RateLimiter rateLimiter;
     private final Path spoolDirectory;
     private final TokenFile tokenFile;
     private final @Nullable DeliveryLog deliveryLog;
@@ -68,6 +71,9 @@ public final class Office implements AutoCloseable {
         relays = builder.relays;
         databaseTarget = builder.database;
         adopt = builder.adopt;
+        rateLimiter = builder.maxBytesPerSecond == null
+                ? null
+                : new RateLimiter(builder.maxBytesPerSecond, System.nanoTime());
         minMergedRowCount =
                 builder.pageMerge ? OfficeDatabases.DEFAULT_MIN_MERGED_ROW_COUNT : OfficeDatabases.NO_PAGE_MERGE;
         spoolDirectory = builder.getSpoolDirectory();
@@ -155,7 +161,7 @@ public final class Office implements AutoCloseable {
         try (database;
                 inspectionExecutor;
                 session) {
-            new ConnectionLoop(relays, tokenFile, session, stopSignal).run();
+            new ConnectionLoop(relays, tokenFile, rateLimiter, session, stopSignal).run();
         }
     }
 
@@ -221,12 +227,26 @@ public final class Office implements AutoCloseable {
         private @Nullable Path tokenFile;
         private @Nullable Path deliveryLog;
         private @Nullable Path spoolDirectory;
+        private @Nullable HttpProxy proxy;
+        private @Nullable Long maxBytesPerSecond;
 
         private Builder() {}
 
         /** Sets the relays, as {@code HOST:PORT} addresses separated by commas, in any order. */
         public Builder relays(String addresses) {
             relays = Stream.of(addresses.split(",", -1)).map(Endpoint::parse).toList();
+            return this;
+        }
+
+        /** Sets the HTTP proxy for all connections to relays, as {@code http://[USER:PASSWORD@]HOST:PORT}. The default is none. */
+        public Builder proxy(@Nullable String url) {
+            proxy = url == null || url.isEmpty() ? null : HttpProxy.parse(url);
+            return this;
+        }
+
+        /** Sets the highest download rate, such as {@code 2Mbit}. The default is no limit. */
+        public Builder maxRate(@Nullable String rate) {
+            maxBytesPerSecond = rate == null ? null : RateLimiter.parseRate(rate);
             return this;
         }
 
@@ -293,7 +313,7 @@ public final class Office implements AutoCloseable {
             if (spoolDirectory != null && !Files.isDirectory(spoolDirectory)) {
                 throw new ConfigurationException("spool directory " + spoolDirectory + " does not exist");
             }
-            Office office = new Office(this, new TokenFile(tokenFile));
+            Office office = new Office(this, new TokenFile(tokenFile, proxy));
             office.thread.start();
             return office;
         }

@@ -48,6 +48,7 @@ public final class OfficeSession implements AutoCloseable {
     private ConnectionState connection = new Disconnected();
     private long lastMessageMillis;
     private long nextReportMillis;
+    private long nextFreshnessCheckMillis;
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
     /** The {@link Message.Welcome#acceptedMicros} of the latest connection. */
@@ -62,7 +63,7 @@ public final class OfficeSession implements AutoCloseable {
     /**
      * The clocks and the executor of a session.
      *
-     * @param wallClock only stamps {@link AppliedDelivery} and identifies this run of the office
+     * @param wallClock only stamps deliveries and freshness checks, and identifies this run of the office
      * @param inspectionExecutor runs tasks one at a time, in order
      * @param applyExecutor runs a blocking task on another thread; if null, only complete deliveries are applied
      * @param queue gives large deliveries their turn; if null, none waits
@@ -167,6 +168,15 @@ public final class OfficeSession implements AutoCloseable {
         return retries.isInPass() || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
     }
 
+    /** Sends a {@link Message.FreshnessCheck} after Welcome, and then periodically. Only the office's applications need them. */
+    void checkFreshnessIfDue() {
+        if (connection instanceof Welcomed welcomed && getNowMillis() >= nextFreshnessCheckMillis) {
+            nextFreshnessCheckMillis = getNowMillis() + Message.FreshnessCheck.INTERVAL_MILLIS;
+            welcomed.link()
+                    .send(new Message.FreshnessCheck(environment.wallClock().millis()));
+        }
+    }
+
     /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
     public boolean isIdle() {
         return connection instanceof Welcomed
@@ -209,6 +219,8 @@ public final class OfficeSession implements AutoCloseable {
             when receiver.isReceiving()
                     && chunk.table() < requireWelcomed().schema().tables().size() -> receiver.receiveChunk(chunk);
             case Message.Commit commit when receiver.isReceiving() -> commitDelivery(commit);
+            case Message.FreshnessCheck(long sentMillis)
+            when !receiver.isReceiving() -> database.storeFreshness(Instant.ofEpochMilli(sentMillis));
             case Message.RetryParked _ -> {
                 retries.requestPass(getNowMillis());
                 if (!receiver.isStreaming()) {
@@ -232,6 +244,7 @@ public final class OfficeSession implements AutoCloseable {
         if (schema == null) {
             throw new MalformedDataException("the relay sent no schema to an office that has none");
         }
+        nextFreshnessCheckMillis = getNowMillis();
         relayAcceptedMicros = welcome.acceptedMicros();
         positionAcceptedMicros = Math.min(positionAcceptedMicros, relayAcceptedMicros);
         connection = new Welcomed(link, schema, new ExceptionReporter(database, link));

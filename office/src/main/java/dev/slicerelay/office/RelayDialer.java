@@ -5,6 +5,7 @@ import static dev.slicerelay.office.MonotonicClock.getMonotonicMillis;
 import dev.slicerelay.io.Backoff;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
+import dev.slicerelay.protocol.HttpProxy;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.TlsClient;
 import java.io.IOException;
@@ -38,8 +39,8 @@ final class RelayDialer implements FailoverPolicy.Prober {
 
     record RelayConnection(Endpoint relay, FrameSocket socket) {}
 
-    RelayDialer(String fingerprint) {
-        tls = new TlsClient(fingerprint);
+    RelayDialer(String fingerprint, @Nullable HttpProxy proxy) {
+        tls = new TlsClient(fingerprint, proxy);
     }
 
     /** Connects to the first reachable relay of {@code candidates}, or to {@code sticky} if that is then reachable. */

@@ -1,6 +1,7 @@
 package dev.slicerelay.office;
 
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.protocol.HttpProxy;
 import dev.slicerelay.protocol.Token;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,11 +14,13 @@ final class TokenFile {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
 
     private final Path path;
+    private final @Nullable HttpProxy proxy;
     private Token token;
     private @Nullable RelayDialer dialer;
 
-    TokenFile(Path path) {
+    TokenFile(Path path, @Nullable HttpProxy proxy) {
         this.path = path;
+        this.proxy = proxy;
         token = Token.readFile(path);
     }
 
@@ -27,7 +30,7 @@ final class TokenFile {
 
     RelayDialer getDialer() {
         if (dialer == null) {
-            dialer = new RelayDialer(token.fingerprint());
+            dialer = new RelayDialer(token.fingerprint(), proxy);
         }
         return dialer;
     }

@@ -68,6 +68,7 @@ final class DeliveryLoop {
     private final DeliveryGate gate;
     private final DeliveryPacer pacer;
     private final Auditor auditor;
+    private final FreshnessChecks freshnessChecks = new FreshnessChecks();
     private final long connectionHorizon;
 
     /** The head when the office was sent its schema. An earlier horizon may have another one, so no delivery ends there. */
@@ -248,8 +249,10 @@ final class DeliveryLoop {
             auditor.failQueuedRequests("is paused");
             return;
         }
+        if (!migrationPending && !isReconciliationRequired() && !sliceWithheld.test(ledger)) {
+            freshnessChecks.answerChecks(readiness.getConfirmation(), cursor.horizon(), link);
+        }
         long nowNanos = runtime.getNanos();
-
         if (isReconciliationRequired()) {
             beginWork(
                     positionUsable
@@ -308,6 +311,10 @@ final class DeliveryLoop {
             // No query is outstanding, so this throws if the page belongs to the inspection.
             processing.inspection().addPage(page);
         }
+    }
+
+    void onFreshnessCheck(Message.FreshnessCheck check) {
+        freshnessChecks.addCheck(check, runtime.getNanos());
     }
 
     void onWritable() {

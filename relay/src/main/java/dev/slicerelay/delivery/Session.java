@@ -177,6 +177,8 @@ final class Session implements Link.Listener {
             }
             case Message.InventoryPage page
             when state instanceof Serving serving -> serving.loop().onInventoryPage(page);
+            case Message.FreshnessCheck check
+            when state instanceof Serving serving -> serving.loop().onFreshnessCheck(check);
             case Message.ExceptionPage page -> {
                 link.setReading(++pendingExceptionPages < MAX_PENDING_EXCEPTION_PAGES);
                 executor.continueAfter(observer.storeExceptions(hello.officeId(), page), _ -> {

@@ -6,6 +6,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -58,6 +59,9 @@ public interface OfficeDatabase extends AutoCloseable {
 
     /** Records that the last delivery has repaired whatever the preceding inspections found. */
     default void confirmRepair() {}
+
+    /** Stores that the rows include every commit before {@code time}, by this machine's clock. It ignores a locked database. */
+    default void storeFreshness(Instant time) {}
 
     /** Erases the values of removed rows from a SQLite database's files, and closes its inspections. It rewrites the file. */
     default void eraseRemovedValues() {}

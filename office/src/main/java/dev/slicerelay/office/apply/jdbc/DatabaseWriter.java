@@ -24,6 +24,7 @@ import dev.slicerelay.office.apply.strategy.StrategySelector;
 import dev.slicerelay.office.apply.strategy.StrategySelector.SchemaChange;
 import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -132,6 +133,22 @@ final class DatabaseWriter implements AutoCloseable {
                 dialect.getWriteMonitor().saveVerifiedState();
             }
         });
+    }
+
+    void storeFreshness(Instant time) throws SQLException {
+        try {
+            dialect.getTransactions().beginTransaction();
+            if (!dialect.getTransactions().hasConcurrentWriters()) {
+                // The write monitor attributes the first commit after a poll to this connection.
+                pollExternalWrites();
+            }
+            stateTables.writeFreshness(time);
+            dialect.getTransactions().commitTransaction();
+            dialect.getWriteMonitor().recordCommit();
+        } catch (SQLException e) {
+            LOG.info("Cannot update _slicerelay_freshness, will retry: {}", dialect.describeError(e));
+            runOrInvalidate(dialect.getTransactions()::rollbackTransaction);
+        }
     }
 
     void readDeliveredRows(int table, List<byte[]> keys, ObjIntConsumer<byte[]> consumer) throws SQLException {

@@ -13,6 +13,7 @@ import dev.slicerelay.office.apply.sqlite.SqliteBackend;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -164,6 +165,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public void confirmRepair() {
         drift.recordRepair();
+    }
+
+    @Override
+    public void storeFreshness(Instant time) {
+        callWriter(current -> {
+            current.storeFreshness(time);
+            return current;
+        });
     }
 
     @Override

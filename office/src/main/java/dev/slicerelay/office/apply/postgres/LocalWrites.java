@@ -5,6 +5,7 @@ import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import org.postgresql.util.PSQLState;
 
 /** The table in which a statement trigger records that another session has written a replicated table. */
 final class LocalWrites implements WriteMonitor {
@@ -42,11 +43,27 @@ final class LocalWrites implements WriteMonitor {
             return false;
         }
         lastPollNanos = System.nanoTime();
-        installTable();
-        int rowCount = session.executeUpdate("DELETE FROM _slicerelay_local_write");
-        session.getConnection().commit();
         boolean isFirstPoll = !hasPolled;
+        if (isFirstPoll) {
+            installTable();
+        }
+        boolean hasWrites = consumeWrites();
+        session.getConnection().commit();
         hasPolled = true;
-        return rowCount > 0 || isFirstPoll;
+        return hasWrites || isFirstPoll;
+    }
+
+    /** Also returns true if the table was dropped, with whatever it had recorded. */
+    private boolean consumeWrites() throws SQLException {
+        try {
+            return session.executeUpdate("DELETE FROM _slicerelay_local_write") > 0;
+        } catch (SQLException e) {
+            if (!PSQLState.UNDEFINED_TABLE.getState().equals(e.getSQLState())) {
+                throw e;
+            }
+            session.getConnection().rollback();
+            installTable();
+            return true;
+        }
     }
 }

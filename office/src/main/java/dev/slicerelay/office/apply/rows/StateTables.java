@@ -17,6 +17,8 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -55,6 +57,7 @@ public final class StateTables {
             session.executeScript("state-tables");
             createLocalValueTable();
             session.executeScript("migration-tables");
+            session.executeScript("freshness-table");
             session.executeUpdate(
                     "INSERT INTO _slicerelay_state (id, format_version, office_id, source_id) VALUES (1, ?, ?, ?)",
                     FORMAT_VERSION,
@@ -79,6 +82,7 @@ public final class StateTables {
         String reset =
                 "UPDATE _slicerelay_state SET source_id = ?, epoch = 0, horizon = 0, created_micros = 0 WHERE source_id <> ?";
         if (session.executeUpdate(reset, sourceId, sourceId) > 0) {
+            session.executeSql("UPDATE _slicerelay_freshness SET current_at = NULL");
             LOG.info("The token is from another installation at the source, so the office's rows will be reconciled");
         }
     }
@@ -86,6 +90,7 @@ public final class StateTables {
     private void upgradeFromVersion1() throws SQLException {
         createLocalValueTable();
         session.executeScript("migration-tables");
+        session.executeScript("freshness-table");
         session.executeUpdate("UPDATE _slicerelay_state SET format_version = ?", FORMAT_VERSION);
     }
 
@@ -118,6 +123,11 @@ public final class StateTables {
         if (count != 1) {
             throw new OfficeDatabaseException("another program has changed the table _slicerelay_state");
         }
+    }
+
+    public void writeFreshness(Instant time) throws SQLException {
+        session.executeSql(
+                "UPDATE _slicerelay_freshness SET current_at = '" + time.truncatedTo(ChronoUnit.SECONDS) + "'");
     }
 
     @Nullable
