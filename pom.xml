@@ -15,6 +15,7 @@
     <module>demo</module>
     <module>bench</module>
     <module>cli</module>
+    <module>simulation</module>
     <module>system-tests</module>
   </modules>
 

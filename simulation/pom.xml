@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.slicerelay</groupId>
+    <artifactId>slicerelay-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>slicerelay-simulation</artifactId>
+  <description>The deterministic simulation of relays and offices</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-relay</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-relay</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-office</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.slicerelay</groupId>
+      <artifactId>slicerelay-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
