@@ -4,7 +4,6 @@ import dev.slicerelay.store.RowImages;
 import dev.slicerelay.store.SpillArray;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -188,18 +187,6 @@ public final class ChangeSet {
                 consumer.accept(firstSlot + Integer.numberOfTrailingZeros(slots), words.get(offset++));
             }
         }
-    }
-
-    /** Returns, for each entry of {@code block}, the slots whose mask contains it. */
-    public BitSet[] readOffices(Side side, int block) {
-        BitSet[] offices = new BitSet[BLOCK_SIZE];
-        Arrays.setAll(offices, _ -> new BitSet());
-        scanMasks(side, block, (slot, mask) -> {
-            for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
-                offices[Long.numberOfTrailingZeros(remaining)].set(slot);
-            }
-        });
-        return offices;
     }
 
     /** Returns the office's masks of the entries in [fromEntry, toEntry), with bit 0 for {@code fromEntry}. */

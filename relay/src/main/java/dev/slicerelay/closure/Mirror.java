@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * that {@link #changeDefinition} starts builds whatever is still missing, and has the difference between the slices as its changes.
  */
 public final class Mirror implements Slices, AutoCloseable {
-    /** In the units of {@link BuildQueue}: tens of milliseconds. */
+    /** In the units of {@link BuildQueue}: up to a few tenths of a second. */
     private static final long PREPARATION_STEP_COST = 1 << 21;
 
     private enum State {
@@ -108,13 +108,6 @@ public final class Mirror implements Slices, AutoCloseable {
                 storage.close();
             }
         }
-    }
-
-    /** Returns the id of the definition of the last checkpoint, unless that is absent or damaged. */
-    public static Optional<Long> readCheckpointDefinitionId(Path directory) {
-        return Storage.readOwnerState(directory)
-                .map(saved ->
-                        SavedDefinition.readDefinition(new ByteReader(saved)).id());
     }
 
     /** Returns nothing if the checkpoint lacks a node of its own definition. */

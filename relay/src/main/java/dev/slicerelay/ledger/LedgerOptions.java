@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * @param logRetention how far back, by the source's clock, a catch-up can start
  * @param groupRowCount the typical size of a row group; a power of two
  * @param planHeapBytes the size beyond which a plan goes to a temporary file
- * @param comparisonHeapBytes the limit for each cache, and for the difference between two stores
+ * @param comparisonHeapBytes the limit for each cache
  * @param memoryBytes the budget for all that offices can make a relay keep. A quarter is for batches, pins and plans, and
  *     one each for three caches: the sorted rows of moves, their columns and chunks, and a shared scan.
  * @param fileExecutor writes the membership log; with two threads, batches are recorded while a segment is synced

@@ -135,7 +135,7 @@ final class Checkpointer implements AutoCloseable {
     }
 
     /** Returns the verified manifest. The caller reads the state with {@link ByteReader#readBytes}. */
-    static ByteReader readManifest(Path directory) throws IOException {
+    ByteReader readManifest() throws IOException {
         Path path = directory.resolve(MANIFEST_FILE);
         byte[] bytes = Files.readAllBytes(path);
         ByteReader input = new ByteReader(bytes);

@@ -72,7 +72,13 @@ public final class Storage implements AutoCloseable {
      * @return the state that was passed to {@link #startCheckpoint}, which {@code isUsable} also gets
      */
     public Optional<byte[]> restore(Predicate<byte[]> isUsable) {
-        return readCheckpoint(directory, (ownerState, state, manifest) -> {
+        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))) {
+            return Optional.empty();
+        }
+        try {
+            ByteReader manifest = checkpointer.readManifest();
+            ByteReader state = new ByteReader(manifest.readBytes());
+            byte[] ownerState = state.readBytes();
             if (!isUsable.test(ownerState)) {
                 return Optional.empty();
             }
@@ -81,27 +87,6 @@ public final class Storage implements AutoCloseable {
             checkpointer.restoreMemory(manifest, listMemories(), log.readState(state));
             deleteUnneededFiles();
             return Optional.of(ownerState);
-        });
-    }
-
-    /** Returns what {@link #restore} would, without loading the store. */
-    public static Optional<byte[]> readOwnerState(Path directory) {
-        return readCheckpoint(directory, (ownerState, _, _) -> Optional.of(ownerState));
-    }
-
-    @FunctionalInterface
-    private interface CheckpointReader {
-        Optional<byte[]> readCheckpoint(byte[] ownerState, ByteReader state, ByteReader manifest) throws IOException;
-    }
-
-    private static Optional<byte[]> readCheckpoint(Path directory, CheckpointReader reader) {
-        if (!Files.exists(directory.resolve(Checkpointer.MANIFEST_FILE))) {
-            return Optional.empty();
-        }
-        try {
-            ByteReader manifest = Checkpointer.readManifest(directory);
-            ByteReader state = new ByteReader(manifest.readBytes());
-            return reader.readCheckpoint(state.readBytes(), state, manifest);
         } catch (IOException | UncheckedIOException | MalformedDataException e) {
             LOG.warn("The checkpoint in {} is unusable: {}", directory, e.toString());
             return Optional.empty();

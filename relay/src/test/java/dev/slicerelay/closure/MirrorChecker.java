@@ -194,7 +194,10 @@ final class MirrorChecker {
     }
 
     private static BitSet readOffices(ChangeSet changes, ChangeSet.Side side, int entry) {
-        return changes.readOffices(side, entry / ChangeSet.BLOCK_SIZE)[entry % ChangeSet.BLOCK_SIZE];
+        BitSet offices = new BitSet();
+        changes.scanMasks(
+                side, entry / ChangeSet.BLOCK_SIZE, (slot, mask) -> offices.set(slot, (mask & (1L << entry)) != 0));
+        return offices;
     }
 
     private RowState readState(long address, int set) {

@@ -13,6 +13,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.rules.TableSize;
+import dev.slicerelay.store.OfficeSets;
 import dev.slicerelay.store.SetStore;
 import java.io.File;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs of a change of the definition, and the cases that {@code DefinitionChangePropertyTest} does not generate. */
-class DefinitionChangeTest {
+class MirrorPreparationTest {
     private static final Definition FINVALE = SyntheticFinvale.createDefinition();
     private static final int OFFICE = 0;
     private static final int PARENT = 1;
@@ -112,6 +113,32 @@ class DefinitionChangeTest {
 
             assertThat(mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1))))
                     .isEqualTo(SetStore.getSingleton(mirror.findOfficeSlot(Integer.toString(survivingId))));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void parentThatIsDeletedDuringPreparationPassesItsChildrenToNoOtherRow(int stepCount) {
+        Definition base = createDefinition(1, 3, List.of());
+        try (Mirror mirror = createMirror(base)) {
+            mirror.upsertRow(PARENT, encodeRow(7, 0, 1));
+            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
+            commitNext(mirror);
+            Schema schema = new Schema(1, base.schema().tables(), List.of(createForeignKey(KEY_COLUMN)));
+            Definition next =
+                    new Definition(2, schema, OFFICE, true, List.of(new Rule(CHILD, new Rule.AllOffices(), null, 1)));
+            mirror.prepareDefinition(next);
+            IntStream.range(0, stepCount).forEach(_ -> mirror.advancePreparation(lock, 1));
+
+            mirror.deleteRow(PARENT, encodeKey(7));
+            commitNext(mirror);
+            runIdleBatches(mirror);
+            mirror.changeDefinition(next);
+            mirror.upsertRow(PARENT, encodeRow(8, 0, 1));
+            commitNext(mirror);
+
+            assertThat(mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(8))))
+                    .isEqualTo(OfficeSets.EMPTY);
         }
     }
 
