@@ -7,6 +7,7 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,15 +94,15 @@ record Bindings(
         return bindings;
     }
 
-    /** Returns the columns of a table that the rules file uses, or that hold a followed foreign key. */
-    Set<Integer> listUsedColumns(long tableId) {
-        Set<Integer> columnIds = new HashSet<>();
-        tables.values().stream()
-                .filter(table -> table.id == tableId)
-                .forEach(table -> columnIds.addAll(table.columns.values()));
-        references.stream()
-                .filter(key -> key.childId() == tableId)
-                .forEach(key -> columnIds.addAll(key.childColumnIds()));
+    /** Returns by table the columns that the rules file uses, or that hold a followed foreign key. */
+    Map<Long, Set<Integer>> listUsedColumns() {
+        Map<Long, Set<Integer>> columnIds = new HashMap<>();
+        tables.values()
+                .forEach(table -> columnIds
+                        .computeIfAbsent(table.id, _ -> new HashSet<>())
+                        .addAll(table.columns.values()));
+        references.forEach(key ->
+                columnIds.computeIfAbsent(key.childId(), _ -> new HashSet<>()).addAll(key.childColumnIds()));
         return columnIds;
     }
 

@@ -36,9 +36,4 @@ record Catalog(long id, Map<Long, SourceTable> tables) {
                         source.name().equals(table.name()) && source.namespace().equals(table.namespace()))
                 .findFirst();
     }
-
-    Optional<SourceTable> findTable(Name name) {
-        return name.findMatch(tables.values(), SourceTable::getDisplayName)
-                .or(() -> name.findMatch(tables.values(), SourceTable::getQualifiedName));
-    }
 }

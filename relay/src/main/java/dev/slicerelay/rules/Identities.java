@@ -32,6 +32,7 @@ final class Identities {
 
     private final Bindings previous;
     private final boolean isRestored;
+    private final Map<Long, Set<Integer>> usedColumnIds;
     private final Map<Long, TableIdentity> previousById = new HashMap<>();
     private final Map<Long, TableIdentity> currentById = new HashMap<>();
     private final Map<Long, TableIdentity> currentByRelation = new HashMap<>();
@@ -40,6 +41,7 @@ final class Identities {
     /** {@code source} has object ids and attribute numbers as its ids. */
     Identities(Catalog source, Bindings previous) {
         this.previous = previous;
+        usedColumnIds = previous.listUsedColumns();
         isRestored = source.id() != previous.catalogId();
         previous.identities().forEach(identity -> previousById.put(identity.id(), identity));
         Map<QualifiedName, Long> relationIds = new HashMap<>();
@@ -140,7 +142,7 @@ final class Identities {
 
     private TableIdentity continueIdentity(TableIdentity identity, SourceTable table) {
         boolean isSameRelation = !isRestored && identity.relationId() == table.id();
-        Set<Integer> usedIds = previous.listUsedColumns(identity.id());
+        Set<Integer> usedIds = usedColumnIds.getOrDefault(identity.id(), Set.of());
         List<Integer> keyIds = getPreviousKey(identity.id());
         // A new key may renumber the rows. It keeps its own identity, so that offices can keep local data with its row.
         Map<Integer, ColumnIdentity> matches = matchObjects(

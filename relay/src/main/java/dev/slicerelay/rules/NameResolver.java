@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.rules.Bindings.BoundTable;
 import dev.slicerelay.rules.SourceTable.Reference;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the names of a rules file and records their {@link Bindings}.
@@ -23,6 +28,10 @@ final class NameResolver {
     private final Bindings previous;
     private final boolean followsBindings;
     private final Bindings current;
+    /** Each table under its display name and under its qualified name. */
+    private final Map<String, List<SourceTable>> tablesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    private @Nullable ReferenceSuggester suggester;
 
     /** Creates a resolver that adds the names it resolves to {@code current}. */
     NameResolver(Catalog catalog, Bindings previous, Bindings current, boolean followsBindings) {
@@ -30,6 +39,13 @@ final class NameResolver {
         this.previous = previous;
         this.current = current;
         this.followsBindings = followsBindings;
+        for (SourceTable table : catalog.tables().values()) {
+            Stream.of(table.getDisplayName(), table.getQualifiedName())
+                    .distinct()
+                    .forEach(name -> tablesByName
+                            .computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(table));
+        }
     }
 
     boolean followsBindings() {
@@ -70,9 +86,15 @@ final class NameResolver {
 
     private Optional<SourceTable> findTable(Name name) {
         Optional<SourceTable> table =
-                findBoundTable(name).filter(_ -> followsBindings).or(() -> catalog.findTable(name));
+                findBoundTable(name).filter(_ -> followsBindings).or(() -> findNamedTable(name));
         table.ifPresent(found -> current.tables().putIfAbsent(name.text(), BoundTable.createEmpty(found.id())));
         return table;
+    }
+
+    private Optional<SourceTable> findNamedTable(Name name) {
+        List<SourceTable> candidates = tablesByName.getOrDefault(name.text(), List.of());
+        return name.findMatch(candidates, SourceTable::getDisplayName)
+                .or(() -> name.findMatch(candidates, SourceTable::getQualifiedName));
     }
 
     private Optional<SourceColumn> findColumn(Name tableName, Name name) {
@@ -139,10 +161,11 @@ final class NameResolver {
     }
 
     private String formatDeclarationHint(SourceTable child, SourceTable parent) {
-        return followsBindings
-                ? "; add one, or " + RERUN_INIT
-                : "; declare one under \"references\", such as:\n  "
-                        + new ReferenceSuggester(catalog).suggestEntry(child, parent);
+        if (followsBindings) {
+            return "; add one, or " + RERUN_INIT;
+        }
+        suggester = Objects.requireNonNullElseGet(suggester, () -> new ReferenceSuggester(catalog));
+        return "; declare one under \"references\", such as:\n  " + suggester.suggestEntry(child, parent);
     }
 
     /** Matches the columns in order, or else in any order. */

@@ -12,6 +12,8 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.SourceTable.Index;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +26,9 @@ final class SchemaBuilder {
     private final ExcludedColumns excluded;
     private final List<Long> tableIds;
     private final List<Reference> references;
+    private final Map<Long, Integer> tableIndexes = new HashMap<>();
+    private final Map<Reference, Integer> referenceIndexes = new HashMap<>();
+    private final Map<Long, Set<Integer>> referencedColumnIds = new HashMap<>();
     private final int moneyFractionDigits;
     private final long officesTableId;
 
@@ -46,6 +51,13 @@ final class SchemaBuilder {
         references = tableIds.stream()
                 .flatMap(id -> catalog.getTable(id).references().stream())
                 .toList();
+        tableIds.forEach(id -> tableIndexes.put(id, tableIndexes.size()));
+        for (Reference key : references) {
+            referenceIndexes.put(key, referenceIndexes.size());
+            referencedColumnIds
+                    .computeIfAbsent(key.parentId(), _ -> new HashSet<>())
+                    .addAll(key.parentColumnIds());
+        }
     }
 
     List<Long> getTableIds() {
@@ -58,11 +70,11 @@ final class SchemaBuilder {
 
     /** Returns the index of {@code table}, or -1 if it is not replicated. */
     int getTableIndex(SourceTable table) {
-        return tableIds.indexOf(table.id());
+        return tableIndexes.getOrDefault(table.id(), -1);
     }
 
     int getForeignKeyIndex(Reference reference) {
-        return references.indexOf(reference);
+        return referenceIndexes.getOrDefault(reference, -1);
     }
 
     int getColumnIndex(SourceTable table, int columnId) {
@@ -99,9 +111,8 @@ final class SchemaBuilder {
         // An initial value in a key could be a duplicate, and in a foreign key an orphan.
         boolean isKeyColumn = excluded.chooseKey(table).contains(source.id())
                 || followedKeys.stream().anyMatch(key -> key.childColumnIds().contains(source.id()));
-        boolean isReferenced = references.stream()
-                .anyMatch(key ->
-                        key.parentId() == table.id() && key.parentColumnIds().contains(source.id()));
+        boolean isReferenced =
+                referencedColumnIds.getOrDefault(table.id(), Set.of()).contains(source.id());
         Column column = InitialValues.removeInexactValue(chooseNumberKind(
                 isKeyColumn ? source.replicated().withInitialValue(null) : source.replicated(),
                 isKeyColumn || isReferenced));
