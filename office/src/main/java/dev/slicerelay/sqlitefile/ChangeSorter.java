@@ -141,7 +141,7 @@ public final class ChangeSorter {
      * element of {@code values} is 0 and stands for NULL.
      */
     public boolean tryAddIntegerEntries(long[] values, int[] nullIndexes, long[] rowids, int count) throws IOException {
-        long[] entries = cells.space.radixSorter.reserveInput(count);
+        long[] entries = cells.space.reserveEntryBuffer(count);
         if (!packsEntries || !PackedEntries.tryPackEntries(values, rowids, count, entries)) {
             return false;
         }

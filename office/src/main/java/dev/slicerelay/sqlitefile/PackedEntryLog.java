@@ -7,6 +7,12 @@ import java.util.List;
 
 /** Changes as {@link PackedEntries}. */
 final class PackedEntryLog extends ChangeLog {
+    /** A first load sorts this many groups while it waits for later chunks. */
+    private static final int MAX_UNSORTED_GROUP_COUNT = 16;
+
+    /** These are newer than {@link #runs}, and older than {@link #unsortedExtents}. */
+    private final List<PackedRunMerger.Run> partialRuns = new ArrayList<>();
+
     private long[] buffer = new long[0];
     private int count;
 
@@ -44,6 +50,9 @@ final class PackedEntryLog extends ChangeLog {
 
     private void writeBuffer() throws IOException {
         if (count > 0) {
+            if (unsortedExtents.size() == MAX_UNSORTED_GROUP_COUNT * getGroupSize()) {
+                sortPartialRun();
+            }
             unsortedExtents.add(space.getFile().writeEntries(buffer, 0, count));
             count = 0;
         }
@@ -56,17 +65,34 @@ final class PackedEntryLog extends ChangeLog {
 
     @Override
     void sortSpilledBlocks() throws IOException {
-        long entryCount = countEntries(unsortedExtents);
-        int groupSize = space.maxSortEntryCount / space.blockChangeCount;
+        sortPartialRun();
+        runs.add(new SpilledRun(
+                space.getFile(), order, mergePackedRuns(partialRuns).extents()));
+        partialRuns.clear();
+    }
+
+    private int getGroupSize() {
+        return space.maxSortEntryCount / space.blockChangeCount;
+    }
+
+    private void sortPartialRun() throws IOException {
         List<PackedRunMerger.Run> groups = new ArrayList<>();
-        for (int start = 0; start < unsortedExtents.size(); start += groupSize) {
-            groups.add(sortGroup(unsortedExtents.subList(start, Math.min(unsortedExtents.size(), start + groupSize))));
+        for (int start = 0; start < unsortedExtents.size(); start += getGroupSize()) {
+            groups.add(sortGroup(
+                    unsortedExtents.subList(start, Math.min(unsortedExtents.size(), start + getGroupSize()))));
         }
         unsortedExtents.clear();
-        PackedRunMerger merger = new PackedRunMerger(space.getFile(), space.blockChangeCount);
-        List<SpillFile.Extent> extents = merger.mergeRuns(groups).extents();
-        runs.add(new SpilledRun(space.getFile(), order, extents));
-        hasDroppedChanges |= countEntries(extents) < entryCount;
+        partialRuns.add(mergePackedRuns(groups));
+    }
+
+    private PackedRunMerger.Run mergePackedRuns(List<PackedRunMerger.Run> inputs) throws IOException {
+        long entryCount = 0;
+        for (PackedRunMerger.Run input : inputs) {
+            entryCount += countEntries(input.extents());
+        }
+        PackedRunMerger.Run result = space.getRunMerger().mergeRuns(inputs);
+        hasDroppedChanges |= countEntries(result.extents()) < entryCount;
+        return result;
     }
 
     private static long countEntries(List<SpillFile.Extent> extents) {
@@ -121,6 +147,7 @@ final class PackedEntryLog extends ChangeLog {
     @Override
     void discardChanges() {
         runs.clear();
+        partialRuns.clear();
         unsortedExtents.clear();
         count = 0;
         resizeBuffer(0);

@@ -17,6 +17,8 @@ public final class RecordBatch {
     /** The values of a batch then stay in the first-level cache. */
     private static final int TARGET_VALUE_COUNT = 2048;
 
+    private static final long EVEN_BYTES = 0x00FF_00FF_00FF_00FFL;
+    private static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
     private static final byte[] ZEROS = new byte[TARGET_VALUE_COUNT];
 
     // Both arrays are in row order. A byte string's value is its offset in sharedBytes, or the complement of that in
@@ -198,7 +200,7 @@ public final class RecordBatch {
         for (int row = 0; row < rowCount; row++) {
             long rowid = rowids == null ? 0 : rowids[fromIndex + row];
             int firstIndex = row * fieldCount;
-            int recordOffset = prependHeader(firstIndex, target, prependValues(firstIndex, target, offset));
+            int recordOffset = prependRecord(firstIndex, target, offset);
             offset = Encoding.prependVarint(
                     target, Encoding.prependVarint(target, recordOffset, rowid), offset - recordOffset);
             cells.highKeys[row] = rowid;
@@ -215,7 +217,7 @@ public final class RecordBatch {
             int firstIndex = row * fieldCount;
             // One field without bytes leaves the cell a byte short of the minimum.
             offset -= fieldCount == 1 && SerialTypes.getSize(types[firstIndex]) == 0 ? 1 : 0;
-            int recordOffset = prependHeader(firstIndex, target, prependValues(firstIndex, target, offset));
+            int recordOffset = prependRecord(firstIndex, target, offset);
             reader.wrapKey(target, recordOffset, offset - recordOffset, keyFieldCount);
             offset = Encoding.prependVarint(target, recordOffset, offset - recordOffset);
             long highKey = order.computeHighKey(reader);
@@ -259,29 +261,40 @@ public final class RecordBatch {
         return cells.bytes;
     }
 
-    /** Writes a row's values before {@code endOffset}, and returns their start. Backwards, no size is needed in advance. */
-    private int prependValues(int firstIndex, byte[] target, int endOffset) {
+    /** Writes a row's record before {@code endOffset}, and returns its start. Backwards, no size is needed in advance. */
+    private int prependRecord(int firstIndex, byte[] target, int endOffset) {
         int offset = endOffset;
+        int typeBits = 0;
+        long leadingTypes = 0;
         for (int index = firstIndex + fieldCount - 1; index >= firstIndex; index--) {
             int type = types[index];
             long value = values[index];
-            int size = SerialTypes.getSize(type);
+            typeBits |= type;
+            leadingTypes = leadingTypes << Byte.SIZE | type;
             if (type < SerialTypes.EMPTY_BLOB) {
-                // The preceding fields and the header overwrite the excess bytes.
-                int low = (int) value;
-                target[offset - 1] = (byte) low;
-                target[offset - 2] = (byte) (low >> 8);
-                target[offset - 3] = (byte) (low >> 16);
-                if (size > 3) {
-                    target[offset - 4] = (byte) (low >> 24);
-                    Encoding.writeInt(target, offset - Long.BYTES, (int) (value >> Integer.SIZE));
-                }
+                // This is Long.reverseBytes, which the C1 compiler would call. Earlier fields overwrite the excess
+                // bytes.
+                value = (value & EVEN_BYTES) << Byte.SIZE | ((value >>> Byte.SIZE) & EVEN_BYTES);
+                value = (value & EVEN_SHORTS) << Short.SIZE | ((value >>> Short.SIZE) & EVEN_SHORTS);
+                Encoding.LONG_VIEW.set(target, offset - Long.BYTES, value << Integer.SIZE | value >>> Integer.SIZE);
+                offset -= SerialTypes.getFixedSize(type);
             } else {
+                int size = SerialTypes.getSize(type);
+                offset -= size;
                 System.arraycopy(
-                        value < 0 ? ownBytes : sharedBytes, (int) (value ^ (value >> 63)), target, offset - size, size);
+                        value < 0 ? ownBytes : sharedBytes, (int) (value ^ (value >> 63)), target, offset, size);
             }
-            offset -= size;
         }
+        if (typeBits > Byte.MAX_VALUE || fieldCount >= Byte.MAX_VALUE) {
+            return prependHeader(firstIndex, target, offset);
+        }
+        for (int field = fieldCount - 1; field >= Long.BYTES; field--) {
+            target[--offset] = (byte) types[firstIndex + field];
+        }
+        int leadingCount = Math.min(fieldCount, Long.BYTES);
+        Encoding.LONG_VIEW.set(target, offset - Long.BYTES, leadingTypes << (Long.SIZE - Byte.SIZE * leadingCount));
+        offset -= leadingCount + 1;
+        target[offset] = (byte) (fieldCount + 1);
         return offset;
     }
 

@@ -20,6 +20,11 @@ final class SerialTypes {
         return type < EMPTY_BLOB ? FIXED_SIZES[type] : (type - EMPTY_BLOB) >> 1;
     }
 
+    /** Requires a {@code type} below {@link #EMPTY_BLOB}. */
+    static int getFixedSize(int type) {
+        return FIXED_SIZES[type];
+    }
+
     static boolean isInteger(int type) {
         return type > NULL && type <= ONE && type != REAL;
     }

@@ -25,6 +25,8 @@ public final class SortSpace implements Closeable {
     private long bufferedByteCount;
     private ChangeBlock sortBlock = new ChangeBlock(KeyOrder.ROWID);
     private @Nullable SpillFile file;
+    private @Nullable PackedRunMerger runMerger;
+    private long[] entryBuffer = new long[0];
 
     public SortSpace(Path spillDirectory, long memoryBudgetBytes) {
         this.spillDirectory = spillDirectory;
@@ -61,6 +63,21 @@ public final class SortSpace implements Closeable {
     ChangeBlock createSortBlock(KeyOrder order) {
         sortBlock = sortBlock.transferBytes(order);
         return sortBlock;
+    }
+
+    /** Returns an array of at least {@code count} elements that no sort uses. */
+    long[] reserveEntryBuffer(int count) {
+        if (entryBuffer.length < count) {
+            entryBuffer = new long[count];
+        }
+        return entryBuffer;
+    }
+
+    PackedRunMerger getRunMerger() throws IOException {
+        if (runMerger == null) {
+            runMerger = new PackedRunMerger(getFile(), blockChangeCount);
+        }
+        return runMerger;
     }
 
     SpillFile getFile() throws IOException {

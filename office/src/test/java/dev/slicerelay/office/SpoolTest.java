@@ -48,6 +48,7 @@ class SpoolTest {
             spool.addChunk(chunk);
             expected.add(MessageCodec.encodeMessage(chunk));
             assertThat(spool).map(MessageCodec::encodeMessage).containsExactlyElementsOf(expected);
+            assertThat(MessageCodec.encodeMessage(spool.readChunk(index / 2))).isEqualTo(expected.get(index / 2));
         }
         spool.clear();
         assertThat(spool).isEmpty();

@@ -32,6 +32,11 @@ class ChangeSorterTest {
                     key = isAscending ? key + 1 + random.nextInt(9) : TestRecords.generateInteger(random);
                     model.addChange(key, random.nextInt(3) == 0 ? Model.DELETED : step);
                 }
+                if (step % 7 == 0) {
+                    model.sorter.sortChanges();
+                } else if (step % 31 == 0) {
+                    model.discardChanges();
+                }
                 if (random.nextInt(4) == 0) {
                     model.assertChanges();
                 }
@@ -66,6 +71,16 @@ class ChangeSorterTest {
             } else {
                 TestRecords.addRow(sorter, key, List.of(value));
             }
+        }
+
+        void discardChanges() throws IOException {
+            hasDuplicates = sorter.hasDroppedChanges();
+            // Under a small budget, some of these are sorted before the last is added.
+            for (int key = 0; isIndex && key < 2000; key++) {
+                sorter.addIntegerEntry(key, 0, false);
+            }
+            sorter.discardChanges();
+            expected.clear();
         }
 
         void assertChanges() throws IOException {
