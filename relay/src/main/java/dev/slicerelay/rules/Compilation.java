@@ -21,9 +21,10 @@ public record Compilation(
         Set<Long> excludedTableIds) {
     /** Returns whether this compilation follows the same foreign keys as the one that gave {@code otherBindings}. */
     public boolean hasReferencesOf(String otherBindings) {
-        return Bindings.parseJson(bindings)
-                .references()
-                .equals(Bindings.parseJson(otherBindings).references());
+        return bindings.equals(otherBindings)
+                || Bindings.parseJson(bindings)
+                        .references()
+                        .equals(Bindings.parseJson(otherBindings).references());
     }
 
     /** Returns the object id of each table of the definition's schema. */

@@ -21,20 +21,20 @@ final class FailoverScenarios {
         return runFault(workload, relay, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
     }
 
-    /** Kills a relay as soon as all offices have a new column and its foreign key. */
-    static Scenario.Evaluation runKillAfterChange(Workload workload) throws Exception {
+    /** Pauses a relay one second after a new column with a foreign key, with the default {@code --seconds}. */
+    static Scenario.Evaluation runPauseDuringChange(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
         Figures.Step change = () -> {
             workload.getSource().execute("ALTER TABLE customer ADD referrer_id bigint REFERENCES customer");
-            workload.drainDeliveries();
+            workload.sleepForFraction(1 / 30.0);
         };
         Scenario.Evaluation evaluation = runFault(
                 workload,
                 relay,
-                "relay-kill-after-change",
+                "relay-pause-in-change",
                 change,
-                () -> relay.getProcess().kill(),
-                relay::startRelay);
+                () -> relay.getProcess().pause(),
+                () -> relay.getProcess().resume());
         workload.getSource().execute("ALTER TABLE customer DROP referrer_id");
         return evaluation;
     }

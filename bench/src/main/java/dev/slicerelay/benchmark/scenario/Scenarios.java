@@ -29,7 +29,7 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("relay-pause", FailoverScenarios::runPause),
             Map.entry("relay-cut", FailoverScenarios::runCut),
             Map.entry("relay-kill-in-move", FailoverScenarios::runKillDuringMove),
-            Map.entry("relay-kill-after-change", FailoverScenarios::runKillAfterChange),
+            Map.entry("relay-pause-in-change", FailoverScenarios::runPauseDuringChange),
             Map.entry("relay-restart", CostScenarios::runRelayRestart),
             Map.entry("relay-throughput", CostScenarios::runRelayThroughput),
             Map.entry("relay-backlog", CostScenarios::runRelayBacklog),
