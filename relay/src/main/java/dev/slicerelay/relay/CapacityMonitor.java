@@ -81,9 +81,9 @@ final class CapacityMonitor implements AutoCloseable {
 
     private RelaySize estimateSize(Definition definition) throws SQLException {
         List<TableSize> sizes = TableSize.estimateSizes(source, definition.schema());
-        Replica.Contents contents = replica.getContents();
-        return contents != null && contents.mirror().getDefinition().id() == definition.id()
-                ? RelaySize.forStore(contents.mirror().getMemoryBytes(), sizes)
+        Replica.LoadedStore store = replica.getLoadedStore();
+        return store != null && store.mirror().getDefinition().id() == definition.id()
+                ? RelaySize.forStore(store.mirror().getMemoryBytes(), sizes)
                 : RelaySize.estimateSize(definition, sizes);
     }
 

@@ -76,8 +76,8 @@ final class LocalOperations implements RelayOperations {
 
     @Override
     public Position skipUnrelatedHorizons(String officeId, Position position) {
-        Replica.Contents contents = replica.getContents();
-        return contents == null ? position : contents.ledger().skipUnrelatedHorizons(officeId, position);
+        Replica.LoadedStore store = replica.getLoadedStore();
+        return store == null ? position : store.ledger().skipUnrelatedHorizons(officeId, position);
     }
 
     @Override
@@ -111,14 +111,14 @@ final class LocalOperations implements RelayOperations {
 
     @Override
     public RowStatus explainRow(String officeId, String table, List<String> key) {
-        Replica.Contents contents = requireContents();
-        Schema schema = contents.ledger().getSchema();
+        Replica.LoadedStore store = requireContents();
+        Schema schema = store.ledger().getSchema();
         int tableIndex = schema.resolveTable(table);
         byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
-        RowExplanation explanation = contents.mirror()
-                .explainRow(contents.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, contents.readLock());
+        RowExplanation explanation = store.mirror()
+                .explainRow(store.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
         try {
-            return new RowStatusReader(source, contents.ledger(), officeId, tableIndex)
+            return new RowStatusReader(source, store.ledger(), officeId, tableIndex)
                     .readStatus(encodedKey, explanation);
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
@@ -148,12 +148,12 @@ final class LocalOperations implements RelayOperations {
         }
     }
 
-    private Replica.Contents requireContents() {
-        Replica.Contents contents = replica.getContents();
-        if (contents == null) {
+    private Replica.LoadedStore requireContents() {
+        Replica.LoadedStore store = replica.getLoadedStore();
+        if (store == null) {
             throw new IllegalStateException(
                     "the relay is not ready: " + replica.getState().detail());
         }
-        return contents;
+        return store;
     }
 }

@@ -31,7 +31,7 @@ final class OfficeVerifier {
         this.requestRebuild = requestRebuild;
     }
 
-    Verification verifyOffice(Replica.Contents verified, String officeId, boolean repair) {
+    Verification verifyOffice(Replica.LoadedStore verified, String officeId, boolean repair) {
         try {
             // Only a repair depends on the relay's result. Otherwise the two comparisons run concurrently.
             CompletableFuture<AuditResult> startedAudit = repair ? null : hub.auditOffice(officeId, false);

@@ -20,26 +20,26 @@ final class SourceVerifier {
     private SourceVerifier() {}
 
     /** Returns the operations that would turn the source's slice into the relay's. */
-    static DifferenceReport compareSlice(Source source, Replica.Contents contents, String officeId)
+    static DifferenceReport compareSlice(Source source, Replica.LoadedStore store, String officeId)
             throws SQLException {
         // The earlier view keeps the pinned horizon in the ledger's window.
-        try (SliceView earlier = contents.ledger().openView(officeId)) {
+        try (SliceView earlier = store.ledger().openView(officeId)) {
             earlier.suspend();
-            return PinnedHorizon.runPinned(source, pinned -> compareAtHorizon(pinned, contents, officeId, earlier));
+            return PinnedHorizon.runPinned(source, pinned -> compareAtHorizon(pinned, store, officeId, earlier));
         }
     }
 
     private static DifferenceReport compareAtHorizon(
-            PinnedHorizon pinned, Replica.Contents contents, String officeId, SliceView earlier) throws SQLException {
-        Ledger ledger = contents.ledger();
-        if (pinned.getDefinition().id() != contents.mirror().getDefinition().id()) {
+            PinnedHorizon pinned, Replica.LoadedStore store, String officeId, SliceView earlier) throws SQLException {
+        Ledger ledger = store.ledger();
+        if (pinned.getDefinition().id() != store.mirror().getDefinition().id()) {
             throw new IllegalStateException("the rules or the schema changed during the verification; retry");
         }
         awaitHorizon(ledger, pinned.getPosition().horizon());
         int slot = earlier.getSlot();
         try (SliceView view = ledger.findView(pinned.getPosition().horizon(), slot)) {
             earlier.close();
-            if (view == null || contents.mirror().findOfficeSlot(officeId) != slot) {
+            if (view == null || store.mirror().findOfficeSlot(officeId) != slot) {
                 throw new IllegalStateException("a table was copied again, or office " + officeId
                         + " was created or deleted, during the verification; retry");
             }

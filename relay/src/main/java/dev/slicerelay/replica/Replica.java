@@ -57,13 +57,13 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable Mirror mirror;
-    private volatile @Nullable Contents contents;
+    private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
     private volatile String blockedReason = "";
     private volatile List<Warning> checkpointWarnings = List.of();
 
     /** A loaded store and its ledger. A reader of {@code mirror} holds {@code readLock}. */
-    public record Contents(Mirror mirror, Ledger ledger, Lock readLock) {}
+    public record LoadedStore(Mirror mirror, Ledger ledger, Lock readLock) {}
 
     public Replica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
         storeDirectory = directory.resolve(STORE_DIRECTORY);
@@ -82,7 +82,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public Position openCheckpoint(Definition definition) {
         close();
         mirror = Mirror.open(storeDirectory, definition).orElse(null);
-        return mirror == null ? Position.NONE : publishContents().ledger().getHead();
+        return mirror == null ? Position.NONE : publishStore().ledger().getHead();
     }
 
     @Override
@@ -161,7 +161,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void changeDefinition(Definition definition) {
         // The membership log's recorder reads images in the layout of the mirror's definition.
-        requireNonNull(contents).ledger().awaitLog();
+        requireNonNull(store).ledger().awaitLog();
         lockMirror().changeDefinition(definition);
         switchSchema(definition.getOfficeSchema());
         // A restart from a checkpoint of the previous definition would repeat the preparation.
@@ -175,11 +175,11 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     /** Sessions move to {@code schema} after the next batch or confirmation. */
     private void switchSchema(Schema schema) {
-        Contents current = requireNonNull(contents);
+        LoadedStore current = requireNonNull(store);
         if (!schema.equals(current.ledger().getSchema())) {
 
             Ledger ledger = current.ledger().createSuccessor(schema);
-            contents = new Contents(current.mirror(), ledger, current.readLock());
+            store = new LoadedStore(current.mirror(), ledger, current.readLock());
             hub.attachLedger(ledger, current.mirror().getRowCount());
         }
     }
@@ -187,10 +187,10 @@ public final class Replica implements ChangeSink, AutoCloseable {
     @Override
     public void commitBatch(Position position) {
         ChangeSet changes = lockMirror().commitBatch(position);
-        Contents current = contents;
+        LoadedStore current = store;
         if (current == null) {
             unlockMirror();
-            current = publishContents();
+            current = publishStore();
         } else {
 
             current.ledger().appendBatch(position, changes, hub::notifyNewHorizon);
@@ -203,7 +203,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void confirmCurrent(long asOfNanos, History history) {
         blockedReason = "";
         hub.confirmCurrent(asOfNanos, history);
-        maintainStore(requireNonNull(contents));
+        maintainStore(requireNonNull(store));
     }
 
     @Override
@@ -222,8 +222,8 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     /** Returns null until a store is loaded. */
-    public @Nullable Contents getContents() {
-        return contents;
+    public @Nullable LoadedStore getLoadedStore() {
+        return store;
     }
 
     /** Returns the position of the store's last complete checkpoint. */
@@ -232,7 +232,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     public RelayOperations.RelayState getState() {
-        Contents current = contents;
+        LoadedStore current = store;
         boolean ready = hub.isReady();
         String detail = ready ? "" : describeDelay();
         return current == null
@@ -254,7 +254,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Makes the last batch durable, unless a later one is unfinished, and waits for it. */
     public void writeCheckpoint() {
         checkpoint.join();
-        Contents current = contents;
+        LoadedStore current = store;
         if (current != null && current.mirror().isBetweenBatches()) {
             startCheckpoint(current);
             checkpoint.join();
@@ -269,7 +269,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void closeStore() {
-        contents = null;
+        store = null;
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);
         Mirror closing = mirror;
@@ -287,12 +287,12 @@ public final class Replica implements ChangeSink, AutoCloseable {
         if (!blockedReason.isEmpty()) {
             return blockedReason;
         }
-        return contents == null && mirror != null
+        return store == null && mirror != null
                 ? "copying the source: " + loadedRowCount.sum() + " rows so far"
                 : "not current with the source";
     }
 
-    private Contents publishContents() {
+    private LoadedStore publishStore() {
         Mirror loaded = requireNonNull(mirror);
         Ledger ledger;
         try {
@@ -301,14 +301,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the ledger in " + ledgerDirectory, e);
         }
-        Contents published = new Contents(loaded, ledger, lock.readLock());
-        contents = published;
+        LoadedStore published = new LoadedStore(loaded, ledger, lock.readLock());
+        store = published;
         nextCheckpointNanos = options.nanoClock().getAsLong();
         hub.attachLedger(ledger, loaded.getRowCount());
         return published;
     }
 
-    private void maintainStore(Contents current) {
+    private void maintainStore(LoadedStore current) {
         current.ledger().releaseHorizons(current.mirror()::releaseHorizons);
         if (!getDurablePosition().equals(Position.NONE)) {
             checkpointListener.accept(getDurablePosition());
@@ -318,7 +318,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
         }
     }
 
-    private void startCheckpoint(Contents current) {
+    private void startCheckpoint(LoadedStore current) {
         if (current.ledger().getHead().equals(getDurablePosition())) {
             return;
         }

@@ -1,11 +1,9 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,45 +55,5 @@ public record Definition(long id, Schema schema, int officesTable, boolean offic
         rules.forEach(
                 rule -> sorted.putIfAbsent(rule.table() + " " + rule.selector() + rule.getFilterSignature(), rule));
         return List.copyOf(sorted.values());
-    }
-
-    /**
-     * Returns whether {@code other} has the same key graph, so that a store can switch to it without a rebuild. They may
-     * differ in names, indexes, predicates, and columns that are in no key, foreign key or {@code office_column}.
-     */
-    public boolean hasSameGraph(Definition other) {
-        return describeGraph().equals(other.describeGraph());
-    }
-
-    private List<Object> describeGraph() {
-        List<Object> parts = new ArrayList<>(List.of(schema.catalogId(), officesTable, officesTableReplicated));
-        for (int table = 0; table < schema.tables().size(); table++) {
-            parts.add(describeColumns(table, schema.getTable(table).keyColumns()));
-        }
-        for (ForeignKey key : schema.foreignKeys()) {
-            parts.add(List.of(
-                    describeColumns(key.childTable(), key.childColumns()),
-                    describeColumns(key.parentTable(), key.parentColumns()),
-                    key.computeSignature(schema)));
-        }
-        for (Rule rule : listCanonicalRules()) {
-            parts.add(List.of(rule.table(), describeSelector(rule)));
-        }
-        return parts;
-    }
-
-    private Object describeSelector(Rule rule) {
-        return switch (rule.selector()) {
-            case Rule.OfficeColumn(int column) -> describeColumns(rule.table(), List.of(column));
-            case Rule.ChildOf selector -> selector;
-            // Without a predicate, these make some references redundant, which the graph then omits.
-            case Rule.AllOffices _, Rule.ParentOf _ -> List.of(rule.selector(), rule.filter() == null);
-        };
-    }
-
-    private Object describeColumns(int table, List<Integer> columns) {
-        return List.of(
-                schema.getTable(table).id(),
-                Column.getLayout(schema.getTable(table).getColumns(columns)));
     }
 }

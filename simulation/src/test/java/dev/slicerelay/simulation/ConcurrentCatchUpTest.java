@@ -37,7 +37,7 @@ class ConcurrentCatchUpTest {
         relay.pollSource();
         IntStream.range(0, BATCH_COUNT).forEach(_ -> source.commitTransaction(10));
         try (Replica replica = relay.getInstance().replica()) {
-            Ledger ledger = requireNonNull(replica.getContents()).ledger();
+            Ledger ledger = requireNonNull(replica.getLoadedStore()).ledger();
             CompletableFuture<Void> writer = CompletableFuture.runAsync(relay::pollSource, Thread.ofPlatform()::start);
             Set<Listing> listings = new HashSet<>();
             do {

@@ -28,7 +28,7 @@ class InterruptedDeliveryTest {
                 try (Replica replica = relay.getInstance().replica()) {
                     interruptDelivery(
                             environment, source, relay, Files.createDirectory(directory.resolve("office" + seed)));
-                    Ledger ledger = requireNonNull(replica.getContents()).ledger();
+                    Ledger ledger = requireNonNull(replica.getLoadedStore()).ledger();
                     ledger.releaseHorizons((_, imageHorizon) ->
                             assertThat(imageHorizon).isEqualTo(ledger.getHead().horizon()));
                 }

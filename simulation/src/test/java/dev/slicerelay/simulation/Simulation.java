@@ -88,22 +88,22 @@ final class Simulation implements AutoCloseable {
     private void runOperatorCommands() {
         SimulatedRelay relay = environment.chooseElement(relays);
         SimulatedOffice office = environment.chooseElement(offices);
-        Replica.Contents contents = relay.getInstance().replica().getContents();
+        Replica.LoadedStore store = relay.getInstance().replica().getLoadedStore();
         Position position = office.database.getState().position();
-        if (contents == null || relay.disk.mayBeDamaged() || position.equals(Position.NONE)) {
+        if (store == null || relay.disk.mayBeDamaged() || position.equals(Position.NONE)) {
             return;
         }
         List<RowId> keys = new ArrayList<>();
-        if (source.getState(contents.ledger().getHead()).descendsFrom(source.getState(position))
+        if (source.getState(store.ledger().getHead()).descendsFrom(source.getState(position))
                 && PastSliceScanner.scanKeys(
-                        contents.ledger(),
+                        store.ledger(),
                         office.id,
                         position.horizon(),
                         (table, key) -> keys.add(
-                                RowId.fromKey(contents.ledger().getSchema().getTable(table), key.get())))) {
+                                RowId.fromKey(store.ledger().getSchema().getTable(table), key.get())))) {
             SourceState past = source.getState(position);
             assertThat(keys).doesNotHaveDuplicates().allMatch(past.getSlice(office.id)::containsKey);
-            SourceState head = source.getState(contents.ledger().getHead());
+            SourceState head = source.getState(store.ledger().getHead());
             assertThat(past.getSlice(office.id).keySet())
                     .filteredOn(id -> head.keepsTableSince(past, id.tableId()))
                     .allMatch(keys::contains);
@@ -155,13 +155,13 @@ final class Simulation implements AutoCloseable {
         relays.forEach(SimulatedRelay::stopPolling);
         environment.queue.runFor(Duration.ofHours(1));
         for (SimulatedRelay relay : relays) {
-            Replica.Contents contents = relay.getInstance().replica().getContents();
+            Replica.LoadedStore store = relay.getInstance().replica().getLoadedStore();
             assertThat(relay.getInstance().hub().listSessions()).isEmpty();
-            if (contents != null) {
-                contents.ledger()
+            if (store != null) {
+                store.ledger()
                         .releaseHorizons((graphHorizon, imageHorizon) -> assertThat(List.of(graphHorizon, imageHorizon))
                                 .as("oldest pinned horizons of %s", relay.name)
-                                .containsOnly(contents.ledger().getHead().horizon()));
+                                .containsOnly(store.ledger().getHead().horizon()));
             }
         }
     }

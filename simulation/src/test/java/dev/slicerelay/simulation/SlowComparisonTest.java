@@ -76,7 +76,7 @@ class SlowComparisonTest {
             environment.queue.runFor(BATCH_INTERVAL);
         }
         Ledger ledger =
-                requireNonNull(relay.getInstance().replica().getContents()).ledger();
+                requireNonNull(relay.getInstance().replica().getLoadedStore()).ledger();
 
         ledger.releaseHorizons((graphHorizon, _) ->
                 assertThat(ledger.getHead().horizon() - graphHorizon).isLessThan(BATCHES_PER_ANSWER));
