@@ -20,6 +20,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Sharing the source with its other users](source-coexistence.md)
 - [Compiling rules so that they equal PostgreSQL](rules-compiler.md)
 - [Definition changes without a rebuild](definition-changes.md)
+- [Changing the key graph from stored rows](incremental-key-graph.md)
 - [Names, swaps and records in doubt](names.md)
 
 ## Relay

@@ -14,7 +14,6 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.rules.TableSize;
 import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.SetStore;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -99,11 +98,15 @@ class MirrorPreparationTest {
     void keyThatBecomesUniqueInActivatingBatchFindsSurvivingRow(int survivingId) {
         try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
             IntStream.rangeClosed(1, 3).forEach(id -> mirror.upsertRow(PARENT, encodeRow(id, 7, id)));
-            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
             commitNext(mirror);
-            Definition next = createDefinition(2, 3, List.of(createForeignKey(VERSION_COLUMN)));
+            Definition linked = createDefinition(2, 3, List.of(createForeignKey(VERSION_COLUMN)));
+            List<Rule> rules = new ArrayList<>(linked.rules());
+            rules.add(new Rule(CHILD, new Rule.OfficeColumn(VERSION_COLUMN), null, 3));
+            Definition next = new Definition(2, linked.schema(), OFFICE, true, rules);
             mirror.prepareDefinition(next);
             assertThat(mirror.advancePreparation(lock)).isEqualTo(1.0);
+            mirror.upsertRow(CHILD, encodeRow(1, 3, 7));
+            commitNext(mirror);
 
             mirror.changeDefinition(next);
             IntStream.rangeClosed(1, 3)
@@ -111,8 +114,14 @@ class MirrorPreparationTest {
                     .forEach(id -> mirror.deleteRow(PARENT, encodeKey(id)));
             commitNext(mirror);
 
-            assertThat(mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1))))
-                    .isEqualTo(SetStore.getSingleton(mirror.findOfficeSlot(Integer.toString(survivingId))));
+            for (int set : List.of(
+                    mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1))),
+                    mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(survivingId))))) {
+                assertThat(IntStream.rangeClosed(1, 3)
+                                .filter(id -> mirror.getSets()
+                                        .containsOffice(set, mirror.findOfficeSlot(Integer.toString(id)))))
+                        .containsOnly(survivingId, 3);
+            }
         }
     }
 
