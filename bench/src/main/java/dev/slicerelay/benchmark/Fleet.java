@@ -163,8 +163,10 @@ final class Fleet {
         followSteps(records, step -> {
             if (step.action() == NodeControl.Action.RESTART_RELAYS) {
                 relay.restartRelay(product.getSource());
-                writePidFile(options, relay);
+            } else if (index == 0) {
+                relay.applyFirstRelayAction(step.action());
             }
+            writePidFile(options, relay);
         });
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         relay.getProcess().stop();

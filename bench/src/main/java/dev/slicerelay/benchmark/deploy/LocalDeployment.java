@@ -89,6 +89,7 @@ public final class LocalDeployment implements NodeControl, AutoCloseable {
         if (action == NodeControl.Action.RESTART_RELAYS) {
             restartRelays(product.getSource());
         } else {
+            getRelays().getFirst().applyFirstRelayAction(action);
             officeHost.applyAction(action, targetOffices, getRelayAddresses());
         }
     }

@@ -19,7 +19,9 @@ public interface NodeControl {
         /** Replaces running office processes with {@link SpoolProbe} processes, until they are stopped. */
         REPLACE_WITH_PROBE,
         /** Stops and starts every relay. It ignores the list of offices. */
-        RESTART_RELAYS
+        RESTART_RELAYS,
+        KILL_FIRST_RELAY,
+        START_FIRST_RELAY
     }
 
     /** Returns when {@code action} is complete for all of {@code offices}. */

@@ -142,7 +142,7 @@ public final class OfficeHost implements AutoCloseable {
                         office -> processes.put(
                                 office,
                                 product.replaceMainClass(requireNonNull(processes.get(office)), SpoolProbe.class)));
-            case RESTART_RELAYS -> {}
+            case RESTART_RELAYS, KILL_FIRST_RELAY, START_FIRST_RELAY -> {}
         }
     }
 

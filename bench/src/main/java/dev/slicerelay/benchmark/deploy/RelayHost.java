@@ -56,6 +56,15 @@ public final class RelayHost {
         startRelay(product.getSource());
     }
 
+    /** Performs {@code action} if it is one for the first relay, which this is. */
+    public void applyFirstRelayAction(NodeControl.Action action) {
+        if (action == NodeControl.Action.KILL_FIRST_RELAY) {
+            getProcess().kill();
+        } else if (action == NodeControl.Action.START_FIRST_RELAY) {
+            startRelay();
+        }
+    }
+
     /** Stops the relay, starts it with {@code sourceRoute} as its source, and waits until it is ready. */
     public void restartRelay(Database sourceRoute) {
         getProcess().stop();
