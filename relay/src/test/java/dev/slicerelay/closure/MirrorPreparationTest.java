@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs of a change of the definition, and the cases that {@code DefinitionChangePropertyTest} does not generate. */
@@ -94,13 +95,13 @@ class MirrorPreparationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void keyThatBecomesUniqueInActivatingBatchFindsSurvivingRow(int survivingId) {
+    @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false"})
+    void keyThatBecomesUniqueInActivatingBatchFindsSurvivingRow(int survivingId, boolean childFollowsParent) {
         try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
             IntStream.rangeClosed(1, 3).forEach(id -> mirror.upsertRow(PARENT, encodeRow(id, 7, id)));
             commitNext(mirror);
             Definition linked = createDefinition(2, 3, List.of(createForeignKey(VERSION_COLUMN)));
-            List<Rule> rules = new ArrayList<>(linked.rules());
+            List<Rule> rules = new ArrayList<>(linked.rules().subList(0, childFollowsParent ? 2 : 1));
             rules.add(new Rule(CHILD, new Rule.OfficeColumn(VERSION_COLUMN), null, 3));
             Definition next = new Definition(2, linked.schema(), OFFICE, true, rules);
             mirror.prepareDefinition(next);
@@ -114,14 +115,13 @@ class MirrorPreparationTest {
                     .forEach(id -> mirror.deleteRow(PARENT, encodeKey(id)));
             commitNext(mirror);
 
-            for (int set : List.of(
-                    mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1))),
-                    mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(survivingId))))) {
-                assertThat(IntStream.rangeClosed(1, 3)
-                                .filter(id -> mirror.getSets()
-                                        .containsOffice(set, mirror.findOfficeSlot(Integer.toString(id)))))
-                        .containsOnly(survivingId, 3);
-            }
+            int set = childFollowsParent
+                    ? mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1)))
+                    : mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(survivingId)));
+            assertThat(IntStream.rangeClosed(1, 3)
+                            .filter(id ->
+                                    mirror.getSets().containsOffice(set, mirror.findOfficeSlot(Integer.toString(id)))))
+                    .containsOnly(survivingId, 3);
         }
     }
 
