@@ -43,8 +43,8 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
            SELECT conrelid, conkey[1] FROM pg_constraint WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0
        ) AS not_null,
        -- The value that ADD COLUMN gave the existing rows, which a partitioned table stores in its partitions.
-       -- The text of other types depends on catalog rows outside the snapshot.
-       CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typname !~ '^_?(reg|aclitem|pg_)'
+       -- The text of other types depends on catalog rows outside the snapshot. So does a label, but its renaming causes a copy.
+       CASE WHEN t.typtype = 'e' OR t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typname !~ '^_?(reg|aclitem|pg_)'
            THEN array_to_string(coalesce(a.attmissingval, (
                SELECT p.attmissingval
                FROM pg_inherits i

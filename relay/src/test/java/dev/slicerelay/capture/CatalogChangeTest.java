@@ -137,6 +137,7 @@ class CatalogChangeTest {
         assertChange(
                 "UPDATE price SET amount = 5; ALTER TABLE price RENAME id TO price_id; UPDATE price SET amount = 6 WHERE price_id = 1");
         assertChange("ALTER TABLE price ALTER amount SET NOT NULL");
+        assertChange("ALTER TABLE sale ADD grade grade NOT NULL DEFAULT 'high'");
         assertChange("ALTER TABLE price ALTER price_id TYPE bigint", "price");
         assertChange("ALTER TABLE price ALTER product_id TYPE bigint", "price");
         assertChange("ALTER TABLE price ALTER amount TYPE bigint USING amount * 100", "price");
