@@ -1,5 +1,6 @@
 package dev.slicerelay.benchmark.scenario;
 
+import dev.slicerelay.benchmark.deploy.NodeControl.Action;
 import dev.slicerelay.benchmark.deploy.RelayHost;
 import dev.slicerelay.benchmark.measure.Figures;
 import dev.slicerelay.benchmark.measure.Interval;
@@ -21,7 +22,7 @@ final class FailoverScenarios {
         return runFault(workload, relay, "relay-kill", () -> relay.getProcess().kill(), relay::startRelay);
     }
 
-    /** Pauses a relay one second after a new column with a foreign key, with the default {@code --seconds}. */
+    /** Pauses a relay one second after a new column with a foreign key, with the default {@code --seconds}. It must precede other faults. */
     static Scenario.Evaluation runPauseDuringChange(Workload workload) throws Exception {
         RelayHost relay = workload.getDeployment().getRelays().getFirst();
         Figures.Step change = () -> {
@@ -66,14 +67,12 @@ final class FailoverScenarios {
 
     /** Kills a relay one second after the move's commit, with the default {@code --seconds}. */
     static Scenario.Evaluation runKillDuringMove(Workload workload) throws Exception {
-        RelayHost relay = workload.getDeployment().getRelays().getFirst();
-        awaitOffices(workload, relay);
         Scenario.Evaluation evaluation = ReassignmentScenario.runMove(
                 workload, workload.getDataset().getMoves().getLast(), "relay-kill-in-move", () -> {
                     workload.sleepForFraction(1 / 30.0);
-                    relay.getProcess().kill();
+                    workload.getNodeControl().applyAction(Action.KILL_FIRST_RELAY, List.of());
                 });
-        relay.startRelay();
+        workload.getNodeControl().applyAction(Action.START_FIRST_RELAY, List.of());
         return evaluation;
     }
 
