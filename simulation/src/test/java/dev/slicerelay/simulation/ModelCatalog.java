@@ -7,11 +7,10 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +43,10 @@ final class ModelCatalog {
 
     /** Creates a catalog with the rules and most foreign keys of {@code base}. */
     static ModelCatalog fromBase(RandomGenerator random, Definition base) {
-        SortedSet<Integer> foreignKeys = IntStream.range(
-                        0, base.schema().foreignKeys().size())
+        SortedMap<Integer, ModelRules.KeyKind> foreignKeys = new TreeMap<>();
+        IntStream.range(0, base.schema().foreignKeys().size())
                 .filter(_ -> random.nextInt(5) > 0)
-                .boxed()
-                .collect(Collectors.toCollection(TreeSet::new));
+                .forEach(key -> foreignKeys.put(key, ModelRules.KeyKind.chooseKind(random)));
         ModelRules rules = new ModelRules(base.rules(), foreignKeys);
         return new ModelCatalog(
                 base.schema(),
@@ -65,7 +63,7 @@ final class ModelCatalog {
         return new ModelCatalog(base, tables, targetRules, targetRules);
     }
 
-    /** Replaces the rules or one predicate, adds a rule, or returns to the active rules. */
+    /** Replaces the rules or one predicate, adds a rule, or returns to the active rules in another order. */
     ModelCatalog changeRules(RandomGenerator random) {
         List<Rule> rules = switch (random.nextInt(7)) {
             case 0, 1 -> RandomDefinitions.createRules(random, base);
@@ -76,17 +74,17 @@ final class ModelCatalog {
                                 RandomDefinitions.createRules(random, base).stream()
                                         .limit(1))
                         .toList();
-            default -> activeRules.rules();
+            default -> activeRules.rules().reversed();
         };
         return new ModelCatalog(base, tables, activeRules, targetRules.withRules(rules));
     }
 
-    /** Adds or drops a foreign key, with or without its columns. */
+    /** Adds, replaces or drops a foreign key, with or without its columns. */
     ModelCatalog changeForeignKey(RandomGenerator random) {
         int index = random.nextInt(base.foreignKeys().size());
         ForeignKey key = base.foreignKeys().get(index);
-        boolean isAdded = !targetRules.foreignKeys().contains(index);
-        ModelRules rules = targetRules.withForeignKey(index, isAdded);
+        boolean isAdded = !targetRules.foreignKeys().containsKey(index) || random.nextInt(3) == 0;
+        ModelRules rules = targetRules.withForeignKey(index, isAdded ? ModelRules.KeyKind.chooseKind(random) : null);
         if (isAdded || random.nextBoolean()) {
             return new ModelCatalog(
                     base,
@@ -97,7 +95,7 @@ final class ModelCatalog {
         return new ModelCatalog(
                 base,
                 editTable(key.childTable(), table -> table.dropBaseColumns(key.childColumns())),
-                activeRules.withForeignKey(index, false),
+                activeRules.withForeignKey(index, null),
                 rules);
     }
 

@@ -96,11 +96,25 @@ record ModelTable(Table base, String name, List<ModelColumn> columns, boolean ha
         return editColumns(edited -> edited.removeIf(column -> baseColumns.contains(column.baseColumn())));
     }
 
-    /** Adds, drops, retypes, replaces or renames a derived column, or changes its initial value. Names and ids are reused. */
+    /** Changes a derived column. Often that is the next step of adding a copy, dropping the original and renaming the copy. */
     ModelTable changeDerivedColumn(RandomGenerator random, long version) {
+        List<String> names = columns.stream()
+                .map(column -> column.baseColumn() == DERIVED ? column.column().name() : "")
+                .toList();
+        int original = names.indexOf("derived0");
+        int copy = names.indexOf("copy");
+        if (copy >= 0 && random.nextInt(8) > 0) {
+            return original >= 0 ? editColumns(edited -> edited.remove(original)) : renameColumn(copy, "derived0");
+        }
+        return changeDerivedColumn(
+                random, version, original >= 0 && random.nextBoolean() ? "copy" : "derived" + random.nextInt(3) / 2);
+    }
+
+    /** Adds, drops, replaces or renames a derived column, or changes its initial value. Names and ids are reused. */
+    private ModelTable changeDerivedColumn(RandomGenerator random, long version, String namePrefix) {
         int id = random.nextInt(1000, 1003);
         String columnName = editColumns(edited -> edited.removeIf(column -> column.baseColumn() == DERIVED))
-                .findUnusedName("derived" + random.nextInt(2));
+                .findUnusedName(namePrefix);
         int index =
                 columns.stream().map(column -> column.column().id()).toList().indexOf(id);
         String initialValue = random.nextBoolean() ? null : Integer.toString(random.nextInt(1, 4));

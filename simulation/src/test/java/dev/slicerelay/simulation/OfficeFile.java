@@ -2,14 +2,11 @@ package dev.slicerelay.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.ReferenceEvaluator;
-import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.rules.Definition;
 import dev.slicerelay.testkit.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +22,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +47,12 @@ final class OfficeFile {
 
     OfficeState readState(Schema schema) {
         Map<RowId, byte[]> storedRows = new LinkedHashMap<>();
-        Map<RowKey, byte[]> rowsByKey = new HashMap<>();
-        for (int index = 0; index < schema.tables().size(); index++) {
-            Table table = schema.getTable(index);
+        for (Table table : schema.tables()) {
             for (Object[] values : queryRows("SELECT " + formatColumns(table.columns()) + " FROM " + table.name())) {
                 byte[] image = Images.encodeImage(values.length, column -> values[column]);
                 assertThat(storedRows.put(RowId.fromImage(table, image), image))
                         .as("a duplicate in %s", table.name())
                         .isNull();
-                rowsByKey.put(RowKey.fromImage(schema, index, image), image);
             }
         }
         Map<RowId, byte[]> rows = new HashMap<>(storedRows);
@@ -72,11 +65,7 @@ final class OfficeFile {
             exceptions.put(id, ExceptionEntry.State.valueOf((String) values[2]));
             rows.compute(id, (_, _) -> (byte[]) values[3]);
         }
-        Set<RowId> orphans = new ReferenceEvaluator(new Definition(0, schema, 0, true, List.of()), rowsByKey)
-                .getDanglingReferences().keySet().stream()
-                        .map(key -> RowId.fromKey(schema.getTable(key.table()), key.getKey()))
-                        .collect(Collectors.toSet());
-        return new OfficeState(readPosition(), schema, storedRows, rows, exceptions, orphans);
+        return new OfficeState(readPosition(), schema, storedRows, rows, exceptions);
     }
 
     private Position readPosition() {

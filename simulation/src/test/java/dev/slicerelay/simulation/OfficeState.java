@@ -1,16 +1,23 @@
 package dev.slicerelay.simulation;
 
 import dev.slicerelay.closure.RandomDefinitions;
+import dev.slicerelay.closure.ReferenceEvaluator;
+import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.ExceptionEntry;
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.rules.Definition;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,17 +27,44 @@ import java.util.stream.Stream;
  *
  * @param storedRows the rows in its replicated tables
  * @param rows {@code storedRows}, as they would be if every parked, held and retained change were applied
- * @param orphans the stored rows that reference a missing parent
  */
 record OfficeState(
         Position position,
         Schema schema,
         Map<RowId, byte[]> storedRows,
         Map<RowId, byte[]> rows,
-        Map<RowId, ExceptionEntry.State> exceptions,
-        Set<RowId> orphans) {
+        Map<RowId, ExceptionEntry.State> exceptions) {
     static final OfficeState EMPTY =
-            new OfficeState(Position.NONE, new Schema(0, List.of(), List.of()), Map.of(), Map.of(), Map.of(), Set.of());
+            new OfficeState(Position.NONE, new Schema(0, List.of(), List.of()), Map.of(), Map.of(), Map.of());
+
+    /** Returns the stored rows that violate a foreign key constraint. */
+    Set<RowId> findOrphans() {
+        return findDanglingRows(storedRows, ForeignKey::enforced);
+    }
+
+    /** Returns the stored rows that have a declared reference to a row whose insert is parked or held. */
+    Set<RowId> findChildrenOfPendingRows() {
+        Map<RowId, byte[]> allRows = new HashMap<>(rows);
+        allRows.putAll(storedRows);
+        Set<RowId> children = findDanglingRows(storedRows, key -> !key.enforced());
+        children.removeAll(findDanglingRows(allRows, key -> !key.enforced()));
+        return children;
+    }
+
+    private Set<RowId> findDanglingRows(Map<RowId, byte[]> images, Predicate<ForeignKey> isChecked) {
+        List<Long> tableIds = schema.tables().stream().map(Table::id).toList();
+        Map<RowKey, byte[]> imagesByKey = new HashMap<>();
+        images.forEach(
+                (id, image) -> imagesByKey.put(RowKey.fromImage(schema, tableIds.indexOf(id.tableId()), image), image));
+        Schema checked = new Schema(
+                0,
+                schema.tables(),
+                schema.foreignKeys().stream().filter(isChecked).toList());
+        return new ReferenceEvaluator(new Definition(0, checked, 0, true, List.of()), imagesByKey)
+                .getDanglingReferences().keySet().stream()
+                        .map(key -> RowId.fromKey(schema.getTable(key.table()), key.getKey()))
+                        .collect(Collectors.toCollection(HashSet::new));
+    }
 
     /** Returns the number of the source's write that row {@code id} of {@code images} comes from. */
     Optional<Object> findVersion(Map<RowId, byte[]> images, RowId id) {

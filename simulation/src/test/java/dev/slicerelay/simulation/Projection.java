@@ -1,6 +1,7 @@
 package dev.slicerelay.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Column;
@@ -9,6 +10,7 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.condition.Condition;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import java.util.ArrayList;
@@ -22,6 +24,9 @@ import java.util.stream.IntStream;
 /** The definition that some rules give on some tables, and the mapping of base rows to its tables. */
 final class Projection {
     private static final int OFFICES_TABLE = 0;
+    private static final int FLAG_COLUMN_ID = 3;
+    private static final ForeignKey.Where FLAG_IS_SET =
+            new ForeignKey.Where("c2 IS NOT NULL", new Condition.Not(new Condition.IsNull(FLAG_COLUMN_ID)));
 
     final Definition definition;
 
@@ -35,7 +40,7 @@ final class Projection {
     Projection(Schema base, List<ModelTable> sourceTables, ModelRules rules) {
         tables = new ArrayList<>(sourceTables);
         baseTables = new ArrayList<>(listReachedTables(base, rules));
-        baseKeys = rules.foreignKeys().stream()
+        baseKeys = rules.foreignKeys().keySet().stream()
                 .filter(key -> baseTables.contains(base.foreignKeys().get(key).childTable()))
                 .toList();
         boolean areOfficesReplicated = baseTables.contains(OFFICES_TABLE);
@@ -47,8 +52,9 @@ final class Projection {
                 base.catalogId(),
                 baseTables.stream().map(table -> tables.get(table).toTable()).toList(),
                 baseKeys.stream()
-                        .map(base.foreignKeys()::get)
-                        .map(this::projectKey)
+                        .map(key -> projectKey(
+                                base.foreignKeys().get(key),
+                                requireNonNull(rules.foreignKeys().get(key))))
                         .toList());
         List<Rule> projectedRules =
                 rules.listEffectiveRules().stream().map(this::projectRule).toList();
@@ -94,7 +100,7 @@ final class Projection {
         List<BitSet> ancestors = new ArrayList<>();
         base.tables().forEach(_ -> ancestors.add(BitSet.valueOf(new long[] {1L << ancestors.size()})));
         for (int pass = 0; pass < ancestors.size(); pass++) {
-            for (int index : rules.foreignKeys()) {
+            for (int index : rules.foreignKeys().keySet()) {
                 ForeignKey key = base.foreignKeys().get(index);
                 ancestors.get(key.childTable()).or(ancestors.get(key.parentTable()));
             }
@@ -114,13 +120,15 @@ final class Projection {
                 .toList();
     }
 
-    private ForeignKey projectKey(ForeignKey key) {
+    private ForeignKey projectKey(ForeignKey key, ModelRules.KeyKind kind) {
         return new ForeignKey(
                 key.name(),
                 baseTables.indexOf(key.childTable()),
                 tables.get(key.childTable()).findColumns(key.childColumns()),
                 baseTables.indexOf(key.parentTable()),
-                tables.get(key.parentTable()).findColumns(key.parentColumns()));
+                tables.get(key.parentTable()).findColumns(key.parentColumns()),
+                kind == ModelRules.KeyKind.CONSTRAINT,
+                kind == ModelRules.KeyKind.CONDITIONAL ? FLAG_IS_SET : null);
     }
 
     private Rule projectRule(Rule rule) {

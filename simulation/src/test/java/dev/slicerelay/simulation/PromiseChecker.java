@@ -100,11 +100,17 @@ final class PromiseChecker {
     private void checkStoredRows(OfficeState before, List<RowChange> changes, OfficeState after) {
 
         boolean isMigration = !before.schema().equals(after.schema());
-        for (RowId orphan : after.orphans()) {
+        for (RowId orphan : after.findOrphans()) {
             requirePromise(
-                    before.orphans().contains(orphan)
+                    before.findOrphans().contains(orphan)
                             || (isMigration && after.exceptions().containsKey(orphan)),
                     () -> "P1: " + orphan + " is an orphan at " + after.position());
+        }
+        for (RowId child : after.findChildrenOfPendingRows()) {
+            requirePromise(
+                    after.findVersion(after.storedRows(), child).equals(before.findVersion(before.storedRows(), child))
+                            || wire.wasRetired(child),
+                    () -> "P5: " + child + " was written without its declared parent at " + after.position());
         }
         after.exceptions().forEach((id, state) -> {
             Optional<Object> version = after.findVersion(after.storedRows(), id);
