@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.WorkerPool;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Comparator;
 import java.util.List;

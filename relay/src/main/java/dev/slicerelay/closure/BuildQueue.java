@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.model.RowReader;
-import dev.slicerelay.store.ParallelTasks;
-import dev.slicerelay.store.WorkerPool;
+import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.sets.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,9 +2,9 @@ package dev.slicerelay.closure;
 
 import static dev.slicerelay.closure.ChangeSet.BLOCK_SIZE;
 
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.sets.OfficeSets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.closure.ChangeSet.Side;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 
 /** Iterates over the entries of a {@link ChangeSet} that change one office's slice. Not thread-safe. */
 public final class ChangeCursor {

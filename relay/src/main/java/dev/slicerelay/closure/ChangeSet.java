@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.RowImages;
-import dev.slicerelay.store.SpillArray;
+import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.BitSet;

@@ -1,9 +1,9 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
-import dev.slicerelay.store.Worker;
+import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.OfficeSets;
+import dev.slicerelay.store.sets.OfficeSets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

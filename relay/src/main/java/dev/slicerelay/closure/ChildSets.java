@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.MultisetHeap;
-import dev.slicerelay.store.PagedArray;
 import dev.slicerelay.store.Region;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.sets.MultisetHeap;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.slicerelay.closure;
 
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
-import static dev.slicerelay.store.OfficeSets.EMPTY;
+import static dev.slicerelay.store.sets.OfficeSets.EMPTY;
 
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SetMultisets;
-import dev.slicerelay.store.Worker;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.sets.SetMultisets;
+import dev.slicerelay.store.sets.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** One way in which the office sets of a source layer contribute to those of a target layer. */

@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Scalar;
+import dev.slicerelay.store.memory.Scalar;
 
 /**
  * A part of the key graph that is derived from stored rows and from other nodes, and has its own memory.

@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SetMultisets;
-import dev.slicerelay.store.WorkerPool;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.sets.SetMultisets;
+import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.KeyIndex;
 
 /**
  * The values of one referenced key, each with a value id. Edges end at value ids and not at rows, so a value may be

@@ -1,14 +1,14 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.RowImages;
-import dev.slicerelay.store.SetStore;
-import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
-import dev.slicerelay.store.Worker;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.rows.RowImages;
+import dev.slicerelay.store.sets.OfficeSets;
+import dev.slicerelay.store.sets.SetStore;
+import dev.slicerelay.store.sets.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.SetUnion;
-import dev.slicerelay.store.Worker;
-import dev.slicerelay.store.WorkerPool;
+import dev.slicerelay.store.sets.SetUnion;
+import dev.slicerelay.store.sets.Worker;
+import dev.slicerelay.store.sets.WorkerPool;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

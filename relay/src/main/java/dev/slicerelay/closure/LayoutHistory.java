@@ -2,8 +2,8 @@ package dev.slicerelay.closure;
 
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
-import dev.slicerelay.store.PagedMemory;
-import dev.slicerelay.store.Scalar;
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.Scalar;
 import java.util.Objects;
 
 /**

@@ -1,9 +1,9 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
-import dev.slicerelay.store.ParallelTasks;
-import dev.slicerelay.store.WorkerPool;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.sets.WorkerPool;
 import java.util.List;
 
 /** Builds {@link ChildSets} from complete edges and from the present sets of the children. */

@@ -11,7 +11,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.store.SetStore;
+import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.SetMultisets;
-import dev.slicerelay.store.SetMultisets.Effect;
-import dev.slicerelay.store.Worker;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.sets.SetMultisets;
+import dev.slicerelay.store.sets.SetMultisets.Effect;
+import dev.slicerelay.store.sets.Worker;
 
 /**
  * Applies the changed sets of a group of rows to the multisets of their parents along one flow. A <em>link</em> names a row of

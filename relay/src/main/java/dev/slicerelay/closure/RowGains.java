@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.SetUnion;
+import dev.slicerelay.store.sets.SetUnion;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 

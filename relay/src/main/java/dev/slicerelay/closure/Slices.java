@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.store.OfficeSets;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
+import dev.slicerelay.store.sets.OfficeSets;
 import java.util.Map;
 
 /**

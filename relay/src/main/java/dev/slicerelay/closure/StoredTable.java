@@ -1,19 +1,19 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
-import dev.slicerelay.store.ParallelTasks;
-import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.KeyIndex;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;

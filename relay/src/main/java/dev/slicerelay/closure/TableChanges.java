@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.SpillArray;
 import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.memory.SpillArray;
 
 /** The state before the batch of each row of one table that the batch has touched, in the order of first touch. */
 final class TableChanges implements AutoCloseable {

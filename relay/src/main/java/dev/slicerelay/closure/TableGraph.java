@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
@@ -9,10 +9,10 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
 import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.KeyIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

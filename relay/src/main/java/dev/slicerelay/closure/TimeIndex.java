@@ -1,8 +1,8 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.model.condition.TimeBound;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PagedMemory;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 

@@ -3,11 +3,11 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.closure.Slices.NOT_FOUND;
 
 import dev.slicerelay.model.Row;
-import dev.slicerelay.store.ChildLists;
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.PagedArray;
-import dev.slicerelay.store.Prefetcher;
 import dev.slicerelay.store.Region;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.ChildLists;
+import dev.slicerelay.store.rows.KeyIndex;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

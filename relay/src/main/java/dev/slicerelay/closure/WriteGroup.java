@@ -1,12 +1,12 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.store.KeyIndex;
-import dev.slicerelay.store.Prefetcher;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.KeyIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

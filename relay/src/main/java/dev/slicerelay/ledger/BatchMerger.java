@@ -1,6 +1,6 @@
 package dev.slicerelay.ledger;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.ChangeCursor;
 import java.util.List;

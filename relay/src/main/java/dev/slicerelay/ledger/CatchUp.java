@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.log.OfficeHistory;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.protocol.RowColumns;
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -5,7 +5,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.closure.Slices;
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 

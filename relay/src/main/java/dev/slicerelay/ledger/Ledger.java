@@ -13,7 +13,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
 import dev.slicerelay.protocol.RowSource;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;

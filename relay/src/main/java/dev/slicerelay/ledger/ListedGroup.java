@@ -3,7 +3,7 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

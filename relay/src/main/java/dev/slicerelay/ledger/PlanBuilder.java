@@ -5,7 +5,7 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowStub;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.InventoryScanner;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

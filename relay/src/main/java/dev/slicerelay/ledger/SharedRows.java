@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;

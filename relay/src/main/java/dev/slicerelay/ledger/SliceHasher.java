@@ -1,6 +1,6 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -4,7 +4,7 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

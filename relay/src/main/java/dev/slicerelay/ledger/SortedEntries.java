@@ -1,13 +1,13 @@
 package dev.slicerelay.ledger;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.RowStub;
-import dev.slicerelay.store.ParallelTasks;
-import dev.slicerelay.store.Prefetcher;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.memory.ParallelTasks;
+import dev.slicerelay.store.memory.Prefetcher;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;

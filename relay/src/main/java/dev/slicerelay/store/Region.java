@@ -1,5 +1,9 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.Scalar;
+import dev.slicerelay.store.rows.KeyIndex;
+
 /** The memory of one table or of one part of the key graph, which is created, restored and freed as a whole. */
 public final class Region {
     /** What the region holds in the store's shared structures, and must give back before its memory is freed. */

@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.Scalar;
+import dev.slicerelay.store.rows.KeyIndex;
+import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

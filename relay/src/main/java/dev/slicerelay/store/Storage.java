@@ -4,15 +4,23 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.store.memory.Checkpointer;
+import dev.slicerelay.store.memory.PagedMemory;
+import dev.slicerelay.store.memory.RetirementQueue;
+import dev.slicerelay.store.memory.Scalar;
+import dev.slicerelay.store.memory.SpillArray;
+import dev.slicerelay.store.rows.ImageLog;
+import dev.slicerelay.store.rows.KeyIndex;
+import dev.slicerelay.store.rows.LogCompactor;
+import dev.slicerelay.store.rows.RowImages;
+import dev.slicerelay.store.sets.SetStore;
+import dev.slicerelay.store.sets.SetUnion;
+import dev.slicerelay.store.sets.WorkerPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,8 +44,6 @@ public final class Storage implements AutoCloseable {
     private final RetirementQueue retiredIds = new RetirementQueue(memory);
     private final Scalar storeId = memory.createScalar();
     private final RegionDirectory regions = new RegionDirectory(memory, sets, this::createIndex);
-    private final Deque<LogSegment> compactedSegments = new ArrayDeque<>();
-    private final List<Path> releasedFiles = new ArrayList<>();
     private final ImageLog log;
     private final LogCompactor compactor;
     private final Checkpointer checkpointer;
@@ -49,7 +55,7 @@ public final class Storage implements AutoCloseable {
     public Storage(Path directory) {
         this.directory = directory;
         log = new ImageLog(directory);
-        compactor = new LogCompactor(log, regions);
+        compactor = new LogCompactor(log, regions::findIndex);
         checkpointer = new Checkpointer(directory, log::recordDamage);
     }
 
@@ -102,7 +108,7 @@ public final class Storage implements AutoCloseable {
             for (Path file : files.toList()) {
                 String name = file.getFileName().toString();
                 boolean isNumbered =
-                        name.matches("(" + LogSegment.FILE_PREFIX + "|" + SpillArray.FILE_PREFIX + ")[0-9]+");
+                        name.matches("(" + ImageLog.FILE_PREFIX + "|" + SpillArray.FILE_PREFIX + ")[0-9]+");
                 if ((isNumbered && !checkpointer.needsFile(file)) || name.equals(Checkpointer.TEMPORARY_FILE)) {
                     Files.delete(file);
                 }
@@ -152,10 +158,7 @@ public final class Storage implements AutoCloseable {
         }
         newlyRetiredIdCount = 0;
 
-        compactor.runStep(segment -> {
-            segment.lastNeededHorizon = newPosition.horizon();
-            compactedSegments.add(segment);
-        });
+        compactor.runStep(newPosition.horizon());
         log.flushBuffer();
         log.closeLoadAppenders();
         checkpointer.compactCopies();
@@ -172,27 +175,7 @@ public final class Storage implements AutoCloseable {
         }
         sets.reclaimSets();
 
-        // Unmapping and deleting a segment take milliseconds, so a backlog is spread over several calls.
-        for (int budget = 1 + compactedSegments.size() / 8; budget > 0; budget--) {
-            if (compactedSegments.isEmpty() || compactedSegments.getFirst().lastNeededHorizon >= imageHorizon) {
-                break;
-            }
-            releasedFiles.add(compactedSegments.getFirst().path);
-            log.removeSegment(compactedSegments.removeFirst());
-        }
-        int budget = 1 + releasedFiles.size() / 8;
-        for (Iterator<Path> files = releasedFiles.iterator(); files.hasNext() && budget > 0; ) {
-            Path file = files.next();
-            if (!checkpointer.needsFile(file)) {
-                try {
-                    Files.deleteIfExists(file);
-                } catch (IOException e) {
-                    throw new UncheckedIOException("cannot delete " + file, e);
-                }
-                files.remove();
-                budget--;
-            }
-        }
+        compactor.releaseSegments(imageHorizon, checkpointer::needsFile);
     }
 
     public Position getPosition() {
@@ -214,7 +197,7 @@ public final class Storage implements AutoCloseable {
 
     /** Returns the images in the tables' current layouts. */
     public RowImages getImages() {
-        return log.getView();
+        return log.getImages();
     }
 
     public SetStore getSets() {

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.store.RowImages.ABSENT;
+import static dev.slicerelay.store.rows.RowImages.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;

@@ -10,7 +10,7 @@ import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import dev.slicerelay.model.UnreadableRows;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

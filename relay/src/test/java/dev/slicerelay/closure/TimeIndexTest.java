@@ -3,7 +3,7 @@ package dev.slicerelay.closure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.condition.TimeBound;
-import dev.slicerelay.store.PagedMemory;
+import dev.slicerelay.store.memory.PagedMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -16,7 +16,7 @@ import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.protocol.Operation;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -14,7 +14,7 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

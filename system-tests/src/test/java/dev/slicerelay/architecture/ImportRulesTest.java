@@ -38,6 +38,11 @@ class ImportRulesTest {
     }
 
     @Test
+    void storeImportsPointOneWay() {
+        assertImportOrder("store.memory", "store.rows", "store.sets");
+    }
+
+    @Test
     void officeImportsPointOneWay() {
         assertImportOrder(
                 "office.apply.sql",

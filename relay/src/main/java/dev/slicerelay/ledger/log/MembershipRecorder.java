@@ -5,7 +5,7 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.store.RowImages;
+import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;

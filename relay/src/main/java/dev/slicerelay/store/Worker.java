@@ -1,9 +1,0 @@
-package dev.slicerelay.store;
-
-/** The buffers and allocators through which one thread updates office sets and multisets. */
-public record Worker(SetUnion union, SetMultisets multisets, Prefetcher prefetcher) {
-    /** Returns {@link #multisets} for the handles of {@code heap}, until the next call. */
-    public SetMultisets getMultisets(MultisetHeap heap) {
-        return multisets.selectHeap(heap);
-    }
-}

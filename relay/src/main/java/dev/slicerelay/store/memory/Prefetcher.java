@@ -1,0 +1,65 @@
+package dev.slicerelay.store.memory;
+
+/**
+ * Follows a chain of arrays for a group of ids, one array at a time. The loads of one step are independent, so the processor
+ * overlaps their cache misses, and the code that then handles each id finds its data cached. Java has no prefetch
+ * instruction. Not thread-safe.
+ */
+public final class Prefetcher {
+    /** The largest group. Its cache lines and address translations must stay cached until they are used. */
+    public static final int GROUP_SIZE = 128;
+
+    private final int[] ids = new int[GROUP_SIZE];
+    private int idCount;
+
+    /** Starts a chain at the elements of {@code firstIds} in [start, end). Negative ids are skipped. */
+    public Prefetcher startAt(int[] firstIds, int start, int end) {
+        idCount = end - start;
+        System.arraycopy(firstIds, start, ids, 0, idCount);
+        return this;
+    }
+
+    /** Replaces each id by its int in {@code array}. */
+    public Prefetcher followValues(PagedArray array) {
+        return followRecords(array, 1, 0, 0);
+    }
+
+    /** Replaces each id by its link in {@code array}, which holds ids plus one. */
+    public Prefetcher followLinks(PagedArray array) {
+        return followRecords(array, 1, 0, -1);
+    }
+
+    /** Replaces each id by {@code bias} plus the int at index {@code field} of its record of {@code recordLength} ints. */
+    public Prefetcher followRecords(PagedArray array, int recordLength, int field, int bias) {
+        for (int index = 0; index < idCount; index++) {
+            if (ids[index] >= 0) {
+                ids[index] = array.getInt((long) recordLength * ids[index] + field) + bias;
+            }
+        }
+        return this;
+    }
+
+    /**
+     * Ends the chain at {@code lineCount} cache lines of the {@link BlockHeap} block {@code id - firstId} of each id. The first
+     * lines go first, so that as many address translations as possible overlap.
+     */
+    void loadBlocks(PagedArray array, int firstId, int lineCount) {
+        int blockCount = 0;
+        int previous = 0;
+        for (int index = 0; index < idCount; index++) {
+            int id = ids[index];
+            if (id > firstId && id != previous) {
+                ids[blockCount++] = id - firstId;
+                previous = id;
+            }
+        }
+        int sum = 0;
+        for (int line = 0; line < lineCount; line++) {
+            for (int index = 0; index < blockCount; index++) {
+                sum += array.getInt(2L * ids[index] + 16L * line);
+            }
+        }
+        // The compiler would remove loads whose values are unused.
+        ids[0] = sum;
+    }
+}

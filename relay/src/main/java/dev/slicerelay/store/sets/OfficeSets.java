@@ -1,0 +1,24 @@
+package dev.slicerelay.store.sets;
+
+import dev.slicerelay.store.memory.Prefetcher;
+
+/**
+ * Immutable sets of office slots by id. Thread-safe and lock-free. An id stays valid until the next batch is committed.
+ */
+public interface OfficeSets {
+    int EMPTY = 0;
+
+    /** The set of every slot, including those allocated later. */
+    int ALL = 1;
+
+    boolean containsOffice(int set, int slot);
+
+    /** Overwrites the start of {@code sets} with the indexes, below {@code count}, of those that contain the slot. Returns their number. */
+    int selectIndexes(int[] sets, int count, int slot);
+
+    /** Ends a chain of set ids at the members of those sets. */
+    void prefetchSets(Prefetcher sets);
+
+    /** Overwrites all of {@code words} with the first {@code 64 * words.length} bits of the set. */
+    void copyWords(int set, long[] words);
+}

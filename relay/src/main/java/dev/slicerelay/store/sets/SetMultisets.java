@@ -1,0 +1,289 @@
+package dev.slicerelay.store.sets;
+
+import dev.slicerelay.store.memory.BlockAllocator;
+import dev.slicerelay.store.memory.BlockHeap;
+import dev.slicerelay.store.memory.PagedArray;
+import dev.slicerelay.store.memory.Prefetcher;
+import java.nio.ByteBuffer;
+
+/**
+ * Multisets of set ids, from which a parent computes the union of its children's sets without visiting the children. The
+ * caller stores an int handle, which every update replaces, and keeps the sets alive. Each thread has its own
+ * instance, which {@link Worker#getMultisets} points at a heap. Instances may update distinct multisets concurrently.
+ *
+ * <ul>
+ *   <li>0 is the empty multiset.
+ *   <li>A negative handle packs a count and one set of at most one office.
+ *   <li>A positive handle is a block: a length, then set ids, each followed by its negated count if that exceeds 1. A
+ *       list that grows too long becomes a block of {@link SlotCounters} until it is empty.
+ * </ul>
+ */
+public final class SetMultisets {
+    /** Stands for no element in {@link #replaceSet}. */
+    public static final int NO_SET = -1;
+
+    private static final int MAX_PACKED_COUNT = Integer.MAX_VALUE / SetStore.FIRST_STORED_SET;
+    private static final int MAX_LIST_LENGTH = 255;
+
+    /** A union pays a cache miss for each stored set of a list, and none for a set of one office. */
+    private static final int MAX_LISTED_STORED_SETS = 40;
+
+    /** What a replacement can have done to the union of a multiset. */
+    public enum Effect {
+        NONE,
+        /** The new union is that of the old union and the added set. */
+        GAIN,
+        /** The union may have lost an office. */
+        LOSS
+    }
+
+    private final SetStore sets;
+    private final int workerIndex;
+    private final long[] carries = new long[SetStore.MAX_WORDS];
+    private final SetDelta delta = new SetDelta();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final int[] entries = new int[MAX_LIST_LENGTH + 2];
+    private int length;
+    private BlockHeap heap;
+    private BlockAllocator allocator;
+    private SlotCounters counters;
+
+    /** {@link #selectHeap} must precede any use of a handle. */
+    @SuppressWarnings("NullAway.Init")
+    SetMultisets(SetStore sets, int workerIndex) {
+        this.sets = sets;
+        this.workerIndex = workerIndex;
+    }
+
+    SetMultisets selectHeap(MultisetHeap selected) {
+        if (!selected.blocks.equals(heap)) {
+            heap = selected.blocks;
+            allocator = selected.getAllocator(workerIndex);
+            counters = new SlotCounters(heap, allocator, sets, delta, carries);
+        }
+        return this;
+    }
+
+    private boolean isPackable() {
+        return length > 0
+                && entries[0] < SetStore.FIRST_STORED_SET
+                && length == Math.min(getCount(0), 2)
+                && getCount(0) <= MAX_PACKED_COUNT;
+    }
+
+    /** Removes one occurrence of {@code removedSet}, adds one of {@code addedSet}, and returns the new handle. */
+    public int replaceSet(int handle, int removedSet, int addedSet) {
+        if (!readList(handle)) {
+            return counters.replaceSet(handle, removedSet, addedSet);
+        }
+        if (removedSet != NO_SET) {
+            removeEntry(removedSet);
+        }
+        if (addedSet != NO_SET) {
+            addEntry(addedSet);
+        }
+        return writeList(handle);
+    }
+
+    /**
+     * Classifies a {@link #replaceSet} call.
+     *
+     * @param handle the multiset whose sets can make up for one lost office: the result of that call, or 0
+     */
+    public Effect computeEffect(int handle, int removedSet, int addedSet) {
+        if (removedSet == OfficeSets.ALL || addedSet == OfficeSets.ALL) {
+            return addedSet == OfficeSets.ALL ? Effect.GAIN : Effect.LOSS;
+        }
+        if (removedSet <= OfficeSets.EMPTY) {
+            return addedSet > OfficeSets.EMPTY ? Effect.GAIN : Effect.NONE;
+        }
+        delta.compareSets(sets, removedSet, addedSet);
+        int lost = delta.getLostOffices();
+        if (lost == OfficeSets.ALL || (lost != OfficeSets.EMPTY && !containsOffice(handle, SetStore.getSlot(lost)))) {
+            return Effect.LOSS;
+        }
+        return delta.hasGains() ? Effect.GAIN : Effect.NONE;
+    }
+
+    /** Returns true only if {@link #computeEffect} is {@link Effect#LOSS} for every multiset. */
+    public boolean losesSeveralOffices(int removedSet, int addedSet) {
+        if (removedSet == addedSet || removedSet < SetStore.FIRST_STORED_SET || addedSet == OfficeSets.ALL) {
+            return false;
+        }
+        delta.compareSets(sets, removedSet, addedSet);
+        return delta.getLostOffices() == OfficeSets.ALL;
+    }
+
+    private boolean containsOffice(int handle, int slot) {
+        if (!readList(handle)) {
+            return counters.containsOffice(handle, slot);
+        }
+        int storedCount = 0;
+        for (int index = 0; index < length; index++) {
+            int entry = entries[index];
+            if (entry >= SetStore.FIRST_STORED_SET) {
+                entries[storedCount++] = entry;
+            } else if (sets.containsOffice(entry, slot)) {
+                return true;
+            }
+        }
+        sets.getHeap().prefetchBlocks(prefetcher.startAt(entries, 0, storedCount), SetStore.FIRST_STORED_SET, 1);
+        for (int index = 0; index < storedCount; index++) {
+            if (sets.containsOffice(entries[index], slot)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the handle of a multiset of the ints of {@code source} with indexes in [fromIndex, toIndex). */
+    public int createMultiset(PagedArray source, long fromIndex, long toIndex) {
+        length = 0;
+        long index = fromIndex;
+        for (int maxLength = getMaxListLength(); index < toIndex && length <= maxLength; index++) {
+            addEntry(source.getInt(index));
+        }
+        int handle = writeList(0);
+        for (; index < toIndex; index++) {
+            handle = counters.replaceSet(handle, NO_SET, source.getInt(index));
+        }
+        return handle;
+    }
+
+    /** Returns whether {@link #replaceSet} reads the members of its sets for this multiset. */
+    public boolean hasCounters(int handle) {
+        return handle > 0 && heap.getInt(handle, 0) < 0;
+    }
+
+    /** Adds the multiset's sets to {@code union}. */
+    public void addUnion(int handle, SetUnion union) {
+        if (!readList(handle)) {
+            counters.addUnion(handle, union);
+            return;
+        }
+        int deferredCount = 0;
+        for (int index = 0; index < length; index++) {
+            int entry = entries[index];
+            if (union.needsDecoding(entry)) {
+                entries[deferredCount++] = entry;
+            } else if (entry > 0) {
+                union.addSet(entry);
+            }
+        }
+        if (deferredCount > 1) {
+            sets.prefetchSets(prefetcher.startAt(entries, 0, deferredCount));
+        }
+        for (int index = 0; index < deferredCount; index++) {
+            union.addSet(entries[index]);
+        }
+    }
+
+    private boolean needsCounters() {
+        int storedCount = 0;
+        for (int index = 0; length > MAX_LISTED_STORED_SETS && index < length; index++) {
+            storedCount += entries[index] >= SetStore.FIRST_STORED_SET ? 1 : 0;
+        }
+        return length > getMaxListLength() || storedCount > MAX_LISTED_STORED_SETS;
+    }
+
+    /** Returns the length at which a list is about as large as the smallest useful counters. */
+    private int getMaxListLength() {
+        return Math.clamp(6L * sets.getWordCount(), 15, MAX_LIST_LENGTH);
+    }
+
+    /** Loads {@link #entries}, or returns false if the multiset is in the form of counters. */
+    private boolean readList(int handle) {
+        if (handle <= 0) {
+            entries[0] = -handle % SetStore.FIRST_STORED_SET;
+            entries[1] = handle / SetStore.FIRST_STORED_SET;
+            length = Math.min(-entries[1], 2);
+            return true;
+        }
+        ByteBuffer chunk = heap.getChunk(handle);
+        int offset = BlockHeap.getOffset(chunk, handle);
+        length = chunk.getInt(offset);
+        for (int index = 0; index < length; index++) {
+            entries[index] = chunk.getInt(offset + (1 + index) * Integer.BYTES);
+        }
+        return length > 0;
+    }
+
+    private int writeList(int oldHandle) {
+        boolean isPacked = isPackable();
+        boolean isList = length > 0 && !isPacked && !needsCounters();
+        int byteCount = (1 + length) * Integer.BYTES;
+        int block = oldHandle;
+        if (block > 0) {
+            int oldByteCount = (1 + heap.getInt(block, 0)) * Integer.BYTES;
+            if (!isList || BlockHeap.getSizeClass(oldByteCount) != BlockHeap.getSizeClass(byteCount)) {
+                allocator.freeBlock(block, oldByteCount);
+                block = 0;
+            }
+        }
+        if (isPacked) {
+            return -(getCount(0) * SetStore.FIRST_STORED_SET + entries[0]);
+        }
+        if (!isList) {
+            return length == 0 ? 0 : convertToCounters();
+        }
+        if (block <= 0) {
+            block = allocator.allocateBlock(byteCount);
+        }
+        ByteBuffer chunk = heap.editChunk(block, byteCount);
+        chunk.putInt(BlockHeap.getOffset(chunk, block), length);
+        for (int index = 0; index < length; index++) {
+            chunk.putInt(BlockHeap.getOffset(chunk, block) + (1 + index) * Integer.BYTES, entries[index]);
+        }
+        return block;
+    }
+
+    private int convertToCounters() {
+        int block = counters.createBlock(1);
+        for (int index = 0; index < length; index++) {
+            for (int count = entries[index] < 0 ? 0 : getCount(index); count > 0; count--) {
+                block = counters.replaceSet(block, NO_SET, entries[index]);
+            }
+        }
+        return block;
+    }
+
+    private int getCount(int index) {
+        return index + 1 < length && entries[index + 1] < 0 ? -entries[index + 1] : 1;
+    }
+
+    private int findEntry(int set) {
+        for (int index = 0; index < length; index++) {
+            if (entries[index] == set) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    private void addEntry(int set) {
+        int index = findEntry(set);
+        if (index < 0) {
+            entries[length++] = set;
+        } else if (getCount(index) > 1) {
+            entries[index + 1]--;
+        } else {
+            System.arraycopy(entries, index + 1, entries, index + 2, length - index - 1);
+            entries[index + 1] = -2;
+            length++;
+        }
+    }
+
+    private void removeEntry(int set) {
+        int index = findEntry(set);
+        if (index < 0) {
+            throw new IllegalStateException("set " + set + " is not in the multiset from which it is removed");
+        }
+        int count = getCount(index);
+        if (count > 2) {
+            entries[index + 1]++;
+        } else {
+            System.arraycopy(entries, index + count, entries, index + count - 1, length - index - count);
+            length--;
+        }
+    }
+}
