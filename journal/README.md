@@ -90,6 +90,10 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Refusals inside a migration](migration-refusals.md)
 - [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Pauses, removal limits and the dry run](operator-controls.md)
+- [Declared references and citext keys](declared-references.md)
+- [Time windows](time-windows.md)
+- [Tables without a key](keyless-tables.md)
+- [Deep recursion in plan and verify](deep-recursion.md)
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)

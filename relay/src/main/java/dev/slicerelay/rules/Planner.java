@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,13 +71,10 @@ public final class Planner {
                 connection,
                 "SELECT " + idColumn + "::text FROM " + SliceQuery.quoteTable(offices) + " office ORDER BY " + idColumn,
                 row -> row.getString(1));
-        for (String officeId : requestedIds) {
-            if (!allIds.contains(officeId)) {
-                throw new ConfigurationException(
-                        "office " + officeId + " does not exist in table " + offices.getDisplayName());
-            }
-        }
-        List<OfficePlan> officePlans = (requestedIds.isEmpty() ? sampleOffices(allIds) : requestedIds)
+
+        List<OfficePlan> officePlans = (requestedIds.isEmpty()
+                        ? sampleOffices(allIds)
+                        : resolveOffices(requestedIds, allIds))
                 .stream()
                         .gather(Gatherers.mapConcurrent(SAMPLE_SIZE, this::planOffice))
                         .toList();
@@ -103,6 +102,19 @@ public final class Planner {
                 Statements.quoteIdentifier(column.name()),
                 table.getSqlName());
         return Sql.queryRows(connection, query, row -> row.getString(1), table.getSqlName());
+    }
+
+    private List<String> resolveOffices(List<String> requestedIds, List<String> allIds) {
+        CaseFolding folding = proposed.getOfficeIdColumn().caseFolding();
+        UnaryOperator<String> normalize = folding == null ? UnaryOperator.identity() : folding.createFunction();
+        return requestedIds.stream()
+                .map(requested -> allIds.stream()
+                        .filter(id -> normalize.apply(id).equals(normalize.apply(requested)))
+                        .findFirst()
+                        .orElseThrow(
+                                () -> new ConfigurationException("office " + requested + " does not exist in table "
+                                        + proposed.getOfficesTable().getDisplayName())))
+                .toList();
     }
 
     /** Returns evenly spaced ids, the first and the last included. */

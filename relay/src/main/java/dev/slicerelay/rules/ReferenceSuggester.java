@@ -25,11 +25,15 @@ import java.util.stream.Stream;
 final class ReferenceSuggester {
     private static final Set<String> KEY_WORDS = Set.copyOf(NameWords.splitName("id uuid guid key fk code no number"));
 
+    private static final int MIN_COMMON_PREFIX_COUNT = 5;
+
     private final List<SourceTable> tables;
     /** The tables by each suffix of their words, joined without a separator. */
     private final Map<String, List<SourceTable>> tablesBySuffix = new HashMap<>();
 
     private final Map<String, List<SourceTable>> tablesByKeyName = new HashMap<>();
+
+    private final Map<String, Integer> tableCountsByFirstWord = new HashMap<>();
 
     /** Reads the distinct values of a column. */
     @FunctionalInterface
@@ -44,6 +48,7 @@ final class ReferenceSuggester {
         for (SourceTable table : tables) {
             List<String> words = NameWords.splitName(table.name());
 
+            words.stream().limit(1).forEach(word -> tableCountsByFirstWord.merge(word, 1, Integer::sum));
             for (int start = 0; start < words.size(); start++) {
                 tablesBySuffix
                         .computeIfAbsent(String.join("", words.subList(start, words.size())), _ -> new ArrayList<>())
@@ -185,7 +190,7 @@ final class ReferenceSuggester {
         return Optional.of(child).filter(_ -> words.equals(List.of("parent")));
     }
 
-    /** Ranks a table whose name ends with {@code name} by its prefix: none is best, then one that the child has too. */
+    /** Ranks a table whose name ends with {@code name} by its prefix: none is best, then a word that many tables start with. */
     private int rankTable(SourceTable child, SourceTable table, String name) {
         List<String> words = NameWords.splitName(table.name());
         String fullName = String.join("", words);
@@ -193,12 +198,14 @@ final class ReferenceSuggester {
         if (prefix.isEmpty()) {
             return 3;
         }
-        boolean isSingleWord = prefix.equals(words.getFirst());
-        if (String.join("", NameWords.splitName(child.name())).startsWith(prefix)
-                && (isSingleWord || table.id() != child.id())) {
-            return isSingleWord ? 2 : 1;
-        }
-        return isSingleWord && requireNonNull(tablesBySuffix.get(name)).size() == 1 ? 1 : 0;
+        int tableCount = prefix.equals(words.getFirst()) ? tableCountsByFirstWord.getOrDefault(prefix, 0) : 0;
+        boolean isSharedWithChild =
+                String.join("", NameWords.splitName(child.name())).startsWith(prefix);
+        boolean isOnlyMatch =
+                tableCount > 0 && requireNonNull(tablesBySuffix.get(name)).size() == 1;
+        return tableCount >= MIN_COMMON_PREFIX_COUNT || (table.id() != child.id() && (isSharedWithChild || isOnlyMatch))
+                ? 1 + tableCount
+                : 0;
     }
 
     /** Returns the column {@code X_type} for a column {@code X_id}. */

@@ -169,7 +169,12 @@ public final class TokenStore {
     /** Compares in the key's type, so that {@code 007} finds office 7. */
     private static Optional<String> findOfficeId(Connection connection, Table offices, String officeId)
             throws SQLException {
-        String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "find-office-id.sql"));
+        boolean ignoresCase =
+                offices.getColumns(offices.keyColumns()).getFirst().caseFolding() != null;
+        String sql = formatQuery(
+                connection,
+                offices,
+                Sql.getResource(TokenStore.class, ignoresCase ? "find-citext-office-id.sql" : "find-office-id.sql"));
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             statement.setObject(1, officeId, Types.OTHER);
             try (ResultSet rows = statement.executeQuery()) {

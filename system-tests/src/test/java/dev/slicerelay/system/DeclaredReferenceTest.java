@@ -52,7 +52,7 @@ class DeclaredReferenceTest {
         fixture.awaitExactSlices();
         assertThat(offices.getFirst().queryRows("SELECT id FROM note ORDER BY id"))
                 .containsExactly("1", "4");
-        assertThat(cluster.runCommand("explain", "--office", "South", "--table", "product", "--key", "2")
+        assertThat(cluster.runCommand("explain", "--office", "SOUTH", "--table", "product", "--key", "2")
                         .requireSuccess())
                 .contains("note (3) through declared reference (subject_id)");
 
