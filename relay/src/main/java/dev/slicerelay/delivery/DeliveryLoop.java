@@ -17,20 +17,15 @@ import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.RecentChanges;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
-import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +66,7 @@ final class DeliveryLoop {
     private final FreshnessChecks freshnessChecks = new FreshnessChecks();
     private final long connectionHorizon;
 
-    /** The head when the office was sent its schema. An earlier horizon may have another one, so no delivery ends there. */
-    private long schemaHorizon;
+    private SessionSchema schema;
 
     private Ledger ledger;
     private DeliveryPlanner planner;
@@ -87,15 +81,6 @@ final class DeliveryLoop {
     private int slot;
     /** Whether the ledger can compute a difference from {@code position}. */
     private boolean positionUsable;
-
-    /** Whether the office still has another schema, so that even an empty delivery is due. */
-    private boolean migrationPending;
-
-    /** The hash of the schema that the office has committed. */
-    private long officeSchemaHash;
-
-    /** See {@link OfficeReport#stubTableIds}. */
-    private List<Long> stubTableIds = List.of();
 
     /** When deliveries may start to omit unchanged values. */
     private long omissionStartNanos;
@@ -126,6 +111,7 @@ final class DeliveryLoop {
             Link link,
             SessionExecutor executor,
             Ledger ledger,
+            SessionSchema schema,
             Readiness readiness,
             Function<Ledger, DeliveryPlanner> plannerFactory,
             Predicate<Ledger> sliceWithheld,
@@ -148,25 +134,18 @@ final class DeliveryLoop {
         this.gate = gate;
         this.pacer = pacer;
         this.auditor = auditor;
-        connectionHorizon = ledger.getHead().horizon();
-        schemaHorizon = connectionHorizon;
+        this.schema = schema;
+        connectionHorizon = schema.firstHorizon();
     }
 
     /** Starts at the position in {@code hello}, and continues the previous session's work if it still applies. */
-    void start(
-            Message.Hello hello,
-            int officeSlot,
-            boolean isPositionUsable,
-            boolean needsMigration,
-            CompletableFuture<Work> inheritedWork) {
+    void start(Message.Hello hello, int officeSlot, boolean isPositionUsable, CompletableFuture<Work> inheritedWork) {
+
         position = hello.report().position();
         cursor = position;
         slot = officeSlot;
-        migrationPending = needsMigration;
         omissionStartNanos = runtime.getNanos() + (hello.report().error().isEmpty() ? 0 : WHOLE_ROWS_NANOS);
         positionUsable = isPositionUsable;
-        officeSchemaHash = hello.schemaHash();
-        stubTableIds = hello.report().stubTableIds();
         awaitWork(inheritedWork, true, work -> {
             if (gate.isPaused() || !planner.canResume(work, hello)) {
                 work.close();
@@ -257,7 +236,7 @@ final class DeliveryLoop {
             beginWork(
                     positionUsable
                             ? planner.createPartialReconciliation(
-                                    position, findStubTables(), auditor.getUnrepairedTables())
+                                    position, schema.findOutdatedTables(), auditor.getUnrepairedTables())
                             : planner.createReconciliation(position));
         } else if (pacer.getPollDelayNanos(nowNanos) == 0) {
             deliverChanges(nowNanos);
@@ -281,14 +260,10 @@ final class DeliveryLoop {
             positionUsable = true;
             auditor.onReconciled(comparedAllTables);
         }
-        if (migrationPending) {
-            officeSchemaHash = SchemaCodec.hashSchema(ledger.getSchema());
-            migrationPending = false;
-        }
+        schema = schema.withCommit(report);
         wasPaused = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
         position = report.position();
-        stubTableIds = report.stubTableIds();
         positionUsable &= !position.equals(Position.NONE);
         cursor = position;
         slot = transfer.getSlot();
@@ -329,14 +304,7 @@ final class DeliveryLoop {
     private boolean isReconciliationRequired() {
         return !positionUsable
                 || auditor.isRepairRequired()
-                || (migrationPending && !findStubTables().isEmpty());
-    }
-
-    private BitSet findStubTables() {
-        List<Table> tables = ledger.getSchema().tables();
-        return IntStream.range(0, tables.size())
-                .filter(table -> stubTableIds.contains(tables.get(table).id()))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+                || !schema.findOutdatedTables().isEmpty();
     }
 
     /** Returns false until the latest ledger has published its first batch. */
@@ -346,10 +314,9 @@ final class DeliveryLoop {
             return false;
         }
         ledger = successor;
-        schemaHorizon = successor.getHead().horizon();
+        schema = schema.withLedger(successor);
         planner = plannerFactory.apply(successor);
         auditor.switchLedger(successor);
-        migrationPending = SchemaCodec.hashSchema(successor.getSchema()) != officeSchemaHash;
         link.send(new Message.NewSchema(successor.getSchema()));
         link.flush();
         return true;
@@ -372,7 +339,8 @@ final class DeliveryLoop {
     private void deliverChanges(long nowNanos) {
         Position from = position;
         long fromHorizon = cursor.horizon();
-        RecentChanges changes = ledger.findRecentChanges(fromHorizon, slot, schemaHorizon, options.inlineEntryCount());
+        RecentChanges changes =
+                ledger.findRecentChanges(fromHorizon, slot, schema.firstHorizon(), options.inlineEntryCount());
         if (changes == null
                 || !changes.isMergeable()
                 || wasPaused
@@ -387,7 +355,7 @@ final class DeliveryLoop {
         }
         phase = Phase.LIVE;
         // A migration ends the office's inspections.
-        if (!migrationPending) {
+        if (!schema.needsMigration()) {
             auditor.startIfDue(fromHorizon, slot);
         }
         if (changes.getEntryCount() > options.inlineEntryCount()) {
@@ -401,7 +369,7 @@ final class DeliveryLoop {
         try (changes) {
             Plan plan = ledger.planRecentChanges(changes);
             if (plan.getGroupCount() > 0
-                    || migrationPending
+                    || schema.needsMigration()
                     || (!changes.getEnd().equals(position) && pacer.isPositionDue(nowNanos))) {
                 beginWork(planner.createInlineTransfer(position, plan));
             } else {
@@ -451,7 +419,7 @@ final class DeliveryLoop {
         if (closeLinkIfPaused()) {
             return;
         }
-        boolean mayOmitValues = !migrationPending && runtime.getNanos() - omissionStartNanos >= 0;
+        boolean mayOmitValues = !schema.needsMigration() && runtime.getNanos() - omissionStartNanos >= 0;
         Message.Begin begin = transfer.beginAt(spooledChunkCount, connectionHorizon, mayOmitValues);
         phase = transfer.getPhase();
         expectedRowCount = begin.expectedRowCount();

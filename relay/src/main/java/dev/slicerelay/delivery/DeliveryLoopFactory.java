@@ -45,6 +45,7 @@ final class DeliveryLoopFactory {
             Link link,
             SessionExecutor executor,
             Ledger ledger,
+            SessionSchema schema,
             String officeId,
             Grant grant,
             Supplier<OfficeReport> latestReport) {
@@ -59,6 +60,7 @@ final class DeliveryLoopFactory {
                 link,
                 executor,
                 ledger,
+                schema,
                 readiness,
                 served -> new DeliveryPlanner(
                         served,

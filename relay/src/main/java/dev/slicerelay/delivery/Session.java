@@ -11,7 +11,6 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Rejection;
 import dev.slicerelay.protocol.OfficeReport;
-import dev.slicerelay.protocol.SchemaCodec;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -222,20 +221,21 @@ final class Session implements Link.Listener {
                 || (grant.scope() == Grant.Scope.ABSENT && slot.getAsInt() != Slices.NOT_FOUND)) {
             return false;
         }
-        boolean needsMigration = hello.schemaHash() != SchemaCodec.hashSchema(ledger.getSchema());
+        SessionSchema schema = SessionSchema.fromLedger(
+                ledger, hello.schemaHash(), hello.report().stubTableIds());
         link.send(new Message.Welcome(
-                needsMigration ? ledger.getSchema() : null,
+                schema.needsMigration() ? ledger.getSchema() : null,
                 confirmation.history().acceptedMicros(),
                 relayId));
         link.flush();
-        DeliveryLoop loop = loopFactory.createLoop(link, executor, ledger, hello.officeId(), grant, () -> report);
+        DeliveryLoop loop =
+                loopFactory.createLoop(link, executor, ledger, schema, hello.officeId(), grant, () -> report);
         CompletableFuture<Work> inheritedWork = suspendWork();
         enterState(new Serving(loop));
         loop.start(
                 hello,
                 slot.getAsInt(),
                 inHistory && slot.getAsInt() != Slices.NOT_FOUND && grant.allowsCatchUpFrom(position),
-                needsMigration,
                 inheritedWork);
         return true;
     }

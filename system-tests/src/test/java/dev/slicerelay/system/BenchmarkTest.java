@@ -57,6 +57,8 @@ class BenchmarkTest {
                         "--rate=200",
                         "--local-writers",
                         "--scenarios=local-indexes,local-trigger,restart,spooled-reassignment,undone-move,bulk-update",
+                        "--scenarios=schema-changes",
+                        "--schema-changes=customer key-column",
                         "--output-dir=" + outputDirectory);
 
         assertThat(exitStatus).isZero();
@@ -70,6 +72,11 @@ class BenchmarkTest {
         assertThat(result.at("/scenarios/undone-move/uninvolvedSeconds").asDouble())
                 .isPositive();
         assertThat(result.at("/scenarios/bulk-update/rowCount").asInt()).isEqualTo(30_000);
+        assertThat(result.at("/scenarios/schema-changes/changes"))
+                .hasSize(2)
+                .allSatisfy(change -> assertThat(
+                                change.required("relayDelaySeconds").asDouble())
+                        .isPositive());
     }
 
     @Test
