@@ -228,7 +228,7 @@ final class DeliveryLoop {
             auditor.failQueuedRequests("is paused");
             return;
         }
-        if (!migrationPending && !isReconciliationRequired() && !sliceWithheld.test(ledger)) {
+        if (!schema.needsMigration() && !isReconciliationRequired() && !sliceWithheld.test(ledger)) {
             freshnessChecks.answerChecks(readiness.getConfirmation(), cursor.horizon(), link);
         }
         long nowNanos = runtime.getNanos();
