@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -8,6 +9,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +25,27 @@ final class CatalogRecorder {
 
     private CatalogRecorder() {}
 
+    /** The definitions of the catalog that has {@code checksum}, whichever relay stores its state. */
+    record CompiledCatalog(long checksum, Definitions definitions) {
+        boolean isCurrent(Connection connection) throws SQLException {
+            return CatalogState.findCurrentState(connection, checksum)
+                    .filter(state ->
+                            state.definitionId() == definitions.active().id()
+                                    && Optional.ofNullable(state.pending())
+                                            .map(CatalogState::definitionId)
+                                            .equals(Optional.ofNullable(definitions.pending())
+                                                    .map(Definition::id)))
+                    .isPresent();
+        }
+    }
+
+    /** The arrays are in PostgreSQL's text form. */
+    private record WatchedObjects(String relations, String types, long checksum) {}
+
     /** Repairs triggers and stores the current catalog state, unless the latest horizon already has it. */
     static void recordCatalog(Source source, RetryLimit limit) throws SQLException {
         List<String> unreachedTables = new ArrayList<>();
-        recordCatalog(source, limit, unreachedTables::addAll);
+        recordCatalog(source, limit, unreachedTables::addAll, _ -> {});
         dropTriggers(source, limit, unreachedTables);
     }
 
@@ -39,16 +58,22 @@ final class CatalogRecorder {
     }
 
     /** Leaves {@link #dropTriggers}, which waits for table locks, to {@code unreachedTableListener}. */
-    static void recordCatalog(Source source, RetryLimit limit, Consumer<List<String>> unreachedTableListener)
+    static void recordCatalog(
+            Source source,
+            RetryLimit limit,
+            Consumer<List<String>> unreachedTableListener,
+            Consumer<CompiledCatalog> compilationListener)
             throws SQLException {
-        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source);
-                Connection writer = source.openConnection()) {
-            Triggers triggers = new Triggers(writer, limit);
+        // No horizon is appended meanwhile, and a new connection would first have to fill its catalog caches.
+        try (Connection connection = source.getConnection()) {
+            Triggers triggers = new Triggers(connection, limit);
             boolean recorded = false;
             while (!recorded) {
                 recorded = Retries.retryConflicts(limit.timeout(), _ -> {
-                    snapshot.rollback();
-                    return appendState(snapshot, triggers, unreachedTableListener);
+                    connection.setAutoCommit(false);
+                    connection.rollback();
+                    Sql.executeScript(connection, Sql.getResource(CatalogRecorder.class, "begin-catalog-snapshot.sql"));
+                    return appendState(connection, triggers, unreachedTableListener, compilationListener);
                 });
             }
         }
@@ -56,7 +81,11 @@ final class CatalogRecorder {
 
     /** Returns false if it created triggers instead, which only a later snapshot sees. */
     private static boolean appendState(
-            Connection snapshot, Triggers triggers, Consumer<List<String>> unreachedTableListener) throws SQLException {
+            Connection snapshot,
+            Triggers triggers,
+            Consumer<List<String>> unreachedTableListener,
+            Consumer<CompiledCatalog> compilationListener)
+            throws SQLException {
         Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {
@@ -66,7 +95,7 @@ final class CatalogRecorder {
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {
-            snapshot.rollback();
+            snapshot.setAutoCommit(true);
             triggers.createTriggers(uncapturedTables);
             return false;
         }
@@ -80,16 +109,26 @@ final class CatalogRecorder {
                 previous,
                 pending == null ? null : readState(snapshot, pending, previous, null));
         List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
+        WatchedObjects watched = Sql.queryOneRow(
+                snapshot,
+                Sql.getResource(CatalogRecorder.class, "read-watched-objects.sql"),
+                row -> new WatchedObjects(row.getString(1), row.getString(2), row.getLong(3)),
+                tableIds,
+                compilations.listVacantNames());
+        compilationListener.accept(new CompiledCatalog(watched.checksum, compilations.getDefinitions()));
         Sql.executeUpdate(
                 snapshot,
                 APPEND_STATE,
-                tableIds,
+                watched.relations,
+                watched.types,
+                watched.checksum,
                 compilations.listVacantNames(),
                 state.formatJson(),
                 compilations.getTarget().bindings(),
                 compilations.activeRules(),
                 compilations.active().bindings(),
                 pending == null ? null : pending.definition().id());
+        snapshot.setAutoCommit(true);
         unreachedTableListener.accept(unreachedTables);
         triggers.normalizeTriggers();
         return true;

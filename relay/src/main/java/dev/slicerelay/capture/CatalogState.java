@@ -48,6 +48,15 @@ record CatalogState(
                 row -> parseJson(row.getString(1)));
     }
 
+    /** Reads the state that the catalog has now, if it has been stored with {@code checksum}. */
+    static Optional<CatalogState> findCurrentState(Connection connection, long checksum) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                Sql.getResource(CatalogState.class, "read-current-catalog-state.sql"),
+                row -> parseJson(row.getString(1)),
+                checksum);
+    }
+
     private static CatalogState parseJson(String json) {
         try {
             return MAPPER.readValue(json, CatalogState.class);

@@ -48,6 +48,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     private String coveredSnapshot = "";
     private Duration clockPeriod = Duration.ZERO;
     private @Nullable JournalPrefix prefetchedPrefix;
+    private CatalogRecorder.@Nullable CompiledCatalog compiledCatalog;
 
     /**
      * The settings of a feed.
@@ -113,16 +114,23 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
 
     @Override
     public void recordCatalog() throws SQLException {
-        CatalogRecorder.recordCatalog(source, retryLimit, tables -> {
-            if (!tables.isEmpty()) {
-                maintainer.submitTask(_ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables));
-            }
-        });
+        CatalogRecorder.recordCatalog(
+                source,
+                retryLimit,
+                tables -> {
+                    if (!tables.isEmpty()) {
+                        maintainer.submitTask(
+                                _ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables));
+                    }
+                },
+                compiled -> compiledCatalog = compiled);
     }
 
     @Override
     public Definitions readDefinitions() throws SQLException {
-        return Installation.readDefinitions(source);
+        return compiledCatalog != null && compiledCatalog.isCurrent(getConnection())
+                ? compiledCatalog.definitions()
+                : Installation.readDefinitions(source);
     }
 
     @Override
