@@ -5,6 +5,7 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,26 @@ class ObsoleteRecordTest {
         feed.assertCopies();
         database.execute("UPDATE item SET number = CASE id WHEN 1 THEN 2147483647 ELSE -2147483648 END");
         feed.assertCopies();
+    }
+
+    @Test
+    void rereadsKeysWrittenUnderIntermediateColumns() {
+        PostgresServer.getShared()
+                .getDatabase(TestFeed.getName(database))
+                .execute("CREATE CAST (real AS oid) WITHOUT FUNCTION AS ASSIGNMENT");
+        for (String transaction : List.of(
+                "ADD x integer; UPDATE item SET x = id; ALTER TABLE item DROP x, ADD y integer",
+                "ADD page xml; UPDATE item SET page = '<?xml version=\"1.0\"?>bare'; ALTER TABLE item ALTER page TYPE text",
+                "ADD host cidr; UPDATE item SET host = '192.0.2.1/32'; ALTER TABLE item ALTER host TYPE inet",
+                "ADD bits real; UPDATE item SET bits = 4; ALTER TABLE item ALTER bits TYPE oid")) {
+            database.execute("ALTER TABLE item " + transaction);
+            feed.assertCopies();
+        }
+        database.execute("ALTER TABLE item ADD z integer DEFAULT 3; CLUSTER item USING item_pkey");
+        feed.assertCopies("item");
+        database.execute(
+                "ALTER TABLE note ALTER id TYPE oid; INSERT INTO note VALUES (4294967295); ALTER TABLE note ALTER id TYPE integer");
+        feed.assertCopies("note");
     }
 
     @Test
