@@ -166,7 +166,9 @@ final class Fleet {
             } else if (index == 0) {
                 relay.applyFirstRelayAction(step.action());
             }
-            writePidFile(options, relay);
+            if (relay.getProcess().isAlive()) {
+                writePidFile(options, relay);
+            }
         });
         awaitRecords(records, "offices-stopped", officeMachineCount, Integer.class);
         relay.getProcess().stop();
