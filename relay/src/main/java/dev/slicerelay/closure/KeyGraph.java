@@ -77,6 +77,13 @@ final class KeyGraph implements AutoCloseable {
         timeWindows.forEach(mask -> mask.table.setClock(mask, newMicros));
     }
 
+    /** Evaluates again the rows, of pending tables too, that name an office which got its slot in this batch. */
+    void resolveNewOffices() {
+        if (!offices.getResolvedMarkers().isEmpty()) {
+            tables.forEach(TableGraph::resolveNewOffices);
+        }
+    }
+
     BuildQueue getBuildQueue() {
         return buildQueue;
     }

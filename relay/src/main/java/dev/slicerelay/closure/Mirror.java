@@ -296,9 +296,7 @@ public final class Mirror implements Slices, AutoCloseable {
         toggleOffices();
         graph.setClock(position.createdMicros());
         writer.linkWrittenRows();
-        if (!offices.getResolvedMarkers().isEmpty()) {
-            getTables().forEach(TableGraph::resolveNewOffices);
-        }
+        graph.resolveNewOffices();
         graph.getStages().forEach(Stage::propagateChanges);
         graph.publishActiveLayers();
         SpillArray entries = storage.createSpillArray();
