@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,8 +41,8 @@ public final class WalCheckpointer {
 
     /** Somewhat below SQLite's default {@code wal_autocheckpoint}. */
     private static final int RESERVED_PAGE_COUNT = 750;
-    /** The disk counts as shared for this long after checkpoints of different offices have overlapped. */
-    private static final long SHARED_DISK_MILLIS = 20_000;
+    /** The disk counts as shared for this long after checkpoints or large deliveries of different offices have overlapped. */
+    private static final long SHARED_DISK_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(WalCheckpointer.class);
 
@@ -50,9 +51,12 @@ public final class WalCheckpointer {
     private final BooleanSupplier isMachineContended;
     private final long pageSize;
     private final CheckpointLock lock;
-    private final MachineQueue queue = MachineQueue.forCheckpoints();
+    private final MachineQueue checkpointQueue = MachineQueue.forCheckpoints();
+    private final MachineQueue deliveryQueue = MachineQueue.forCurrentUser();
     private Generation generation = new Generation(0);
     private @Nullable CheckpointPass pass;
+    private long diskCheckSecond;
+    private boolean wasDiskShared;
 
     /** The WAL since its last restart. Sizes exclude frame headers. */
     private static final class Generation {
@@ -125,13 +129,23 @@ public final class WalCheckpointer {
                 // A postponed pass gets time to end before the writer has to wait for it.
                 pass.endPostponement();
             }
-        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize
-                && queue.wasContendedWithin(SHARED_DISK_MILLIS)) {
+        } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && isDiskShared()) {
             // An application would checkpoint seven times as often, and saturate a disk that many offices share.
             lock.tryAcquireLock();
         } else {
             lock.releaseLock();
         }
+    }
+
+    /** The result is cached for a second, because it reads the attributes of files. */
+    private boolean isDiskShared() {
+        long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+        if (second != diskCheckSecond) {
+            diskCheckSecond = second;
+            wasDiskShared = checkpointQueue.wasContendedWithin(SHARED_DISK_MILLIS)
+                    || deliveryQueue.wasContendedWithin(SHARED_DISK_MILLIS);
+        }
+        return wasDiskShared;
     }
 
     /** Returns the number of bytes that were committed since the last call. */

@@ -4,6 +4,7 @@ import dev.slicerelay.office.apply.sql.SqlSession;
 import java.io.IOException;
 import java.nio.channels.FileLock;
 import java.sql.SQLException;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteLock {
     private static final long RETRY_INTERVAL_MILLIS = 2;
+    private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** SQLite's busy handler polls every 100 ms, so a waiting application would miss a shorter pause after a long transaction. */
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
     private static final String LOCKED_MESSAGE = "database is locked by the checkpoint of another process";
 
     private final SqlSession session;
     private final WalIndexFile walIndex;
     private final WalCheckpointer checkpointer;
     private @Nullable FileLock checkpointLock;
+    private OptionalLong beginNanos = OptionalLong.empty();
+    private long pauseEndNanos = System.nanoTime();
 
     WriteLock(SqlSession session, WalIndexFile walIndex, WalCheckpointer checkpointer) {
         this.session = session;
@@ -31,11 +38,15 @@ final class WriteLock {
     }
 
     void beginTransaction() throws SQLException {
+        while (pauseEndNanos - System.nanoTime() > 0) {
+            LockSupport.parkNanos(pauseEndNanos - System.nanoTime());
+        }
         for (long waitedMillis = 0;
                 waitedMillis < SqliteSessions.BUSY_TIMEOUT_MILLIS;
                 waitedMillis += RETRY_INTERVAL_MILLIS) {
             session.executeUpdate("BEGIN IMMEDIATE");
             if (!walIndex.isRestartPossible() || tryLockCheckpoints()) {
+                beginNanos = OptionalLong.of(System.nanoTime());
                 return;
             }
             // The other checkpoint may be waiting for the write lock.
@@ -73,6 +84,11 @@ final class WriteLock {
 
     /** Must follow the transaction's commit or rollback. */
     void endTransaction() throws SQLException {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - beginNanos.orElse(nowNanos) > LONG_TRANSACTION_NANOS) {
+            pauseEndNanos = nowNanos + PAUSE_NANOS;
+        }
+        beginNanos = OptionalLong.empty();
         try (FileLock _ = checkpointLock) {
             checkpointLock = null;
         } catch (IOException e) {

@@ -132,6 +132,18 @@ class WalCheckpointerTest {
                 .until(log.files().getWalIndex()::isRestartPossible);
     }
 
+    @Test
+    void releasesTheWriteLockForAPollOfTheBusyHandlerAfterALongTransaction() throws Exception {
+        log.beginTransaction();
+        Thread.sleep(300);
+        long startNanos = System.nanoTime();
+
+        log.commitTransaction();
+        log.beginTransaction();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(100));
+    }
+
     static void main(String[] arguments) throws SQLException {
         SqliteSessions.openSession(arguments[0], "PRAGMA wal_autocheckpoint = 100", "CREATE TABLE sale (id)")
                 .close();
