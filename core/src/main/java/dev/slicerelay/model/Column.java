@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     enums, composites and extension types
  * @param initialValue in PostgreSQL's text form, the value that existing rows get when a relay or an office adds the column
  * @param caseFolding for a citext column that is referenced or is the office id, how references to it are compared
+ * @param userType the type that a PostgreSQL office prefers to {@code sqlType}
  */
 public record Column(
         int id,
@@ -21,8 +22,9 @@ public record Column(
         String sqlType,
         boolean notNull,
         @Nullable String initialValue,
-        @Nullable CaseFolding caseFolding) {
-    /** Creates a column whose comparisons are case-sensitive. */
+        @Nullable CaseFolding caseFolding,
+        @Nullable UserType userType) {
+    /** Creates a column of a built-in type. */
     public Column(
             int id,
             String name,
@@ -31,7 +33,7 @@ public record Column(
             String sqlType,
             boolean notNull,
             @Nullable String initialValue) {
-        this(id, name, kind, scale, sqlType, notNull, initialValue, null);
+        this(id, name, kind, scale, sqlType, notNull, initialValue, null, null);
     }
 
     /** Creates a column whose initial value is NULL. */
@@ -45,19 +47,27 @@ public record Column(
     }
 
     public Column withCaseFolding(CaseFolding folding) {
-        return new Column(id, name, kind, scale, sqlType, notNull, initialValue, folding);
+        return new Column(id, name, kind, scale, sqlType, notNull, initialValue, folding, userType);
+    }
+
+    public Column withUserType(@Nullable UserType type) {
+        return new Column(id, name, kind, scale, sqlType, notNull, initialValue, caseFolding, type);
+    }
+
+    public boolean hasEnumType() {
+        return userType != null && userType.isEnum();
     }
 
     public Column withId(int newId) {
-        return new Column(newId, name, kind, scale, sqlType, notNull, initialValue, caseFolding);
+        return new Column(newId, name, kind, scale, sqlType, notNull, initialValue, caseFolding, userType);
     }
 
     public Column withKind(ValueKind newKind, int newScale) {
-        return new Column(id, name, newKind, newScale, sqlType, notNull, initialValue, caseFolding);
+        return new Column(id, name, newKind, newScale, sqlType, notNull, initialValue, caseFolding, userType);
     }
 
     public Column withInitialValue(@Nullable String value) {
-        return new Column(id, name, kind, scale, sqlType, notNull, value, caseFolding);
+        return new Column(id, name, kind, scale, sqlType, notNull, value, caseFolding, userType);
     }
 
     /** Returns {@code columns} with only the properties that affect images: their ids and types. */

@@ -27,7 +27,8 @@ public record Warning(Kind kind, String text) {
         VALUE_NOT_CONVERTED,
 
         /** It stays listed while its relay is down, because it is the likely cause. */
-        STORE_TOO_LARGE
+        STORE_TOO_LARGE,
+        TYPE_NOT_CONVERTED
     }
 
     /** {@code columns} have the form {@code table.column}. */

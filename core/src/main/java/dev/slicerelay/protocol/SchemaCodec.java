@@ -9,6 +9,7 @@ import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.UserType;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.model.condition.ConditionCodec;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class SchemaCodec {
     private static final int NOT_NULL_FLAG = 1;
     private static final int INITIAL_VALUE_FLAG = 2;
     private static final int CASE_FOLDING_FLAG = 4;
+    private static final int USER_TYPE_FLAG = 8;
 
     private SchemaCodec() {}
 
@@ -97,13 +99,17 @@ public final class SchemaCodec {
             output.writeString(column.sqlType());
             output.writeVarint((column.notNull() ? NOT_NULL_FLAG : 0)
                     | (column.initialValue() == null ? 0 : INITIAL_VALUE_FLAG)
-                    | (column.caseFolding() == null ? 0 : CASE_FOLDING_FLAG));
+                    | (column.caseFolding() == null ? 0 : CASE_FOLDING_FLAG)
+                    | (column.userType() == null ? 0 : USER_TYPE_FLAG));
             if (column.initialValue() != null) {
                 output.writeString(column.initialValue());
             }
             if (column.caseFolding() != null) {
                 output.writeString(column.caseFolding().mappings());
                 output.writeBoolean(column.caseFolding().hasFinalSigma());
+            }
+            if (column.userType() != null) {
+                writeUserType(output, column.userType());
             }
         });
         output.writeVarint(table.id());
@@ -120,7 +126,7 @@ public final class SchemaCodec {
         ValueKind kind = input.readEnum(ValueKind.values());
         int scale = (int) input.readSigned();
         String sqlType = input.readString();
-        int flags = input.readInt(NOT_NULL_FLAG | INITIAL_VALUE_FLAG | CASE_FOLDING_FLAG);
+        int flags = input.readInt(NOT_NULL_FLAG | INITIAL_VALUE_FLAG | CASE_FOLDING_FLAG | USER_TYPE_FLAG);
         return new Column(
                 id,
                 name,
@@ -129,7 +135,33 @@ public final class SchemaCodec {
                 sqlType,
                 (flags & NOT_NULL_FLAG) != 0,
                 (flags & INITIAL_VALUE_FLAG) == 0 ? null : input.readString(),
-                (flags & CASE_FOLDING_FLAG) == 0 ? null : new CaseFolding(input.readString(), input.readBoolean()));
+                (flags & CASE_FOLDING_FLAG) == 0 ? null : new CaseFolding(input.readString(), input.readBoolean()),
+                (flags & USER_TYPE_FLAG) == 0 ? null : readUserType(input));
+    }
+
+    private static void writeUserType(ByteWriter output, UserType type) {
+        output.writeString(type.namespace());
+        output.writeString(type.name());
+        output.writeBoolean(type.extension() != null);
+        if (type.extension() != null) {
+            output.writeString(type.extension());
+        }
+        output.writeString(type.modifier());
+        output.writeBoolean(type.isArray());
+        output.writeList(type.labels(), label -> {
+            output.writeVarint(label.id());
+            output.writeString(label.text());
+        });
+    }
+
+    private static UserType readUserType(ByteReader input) {
+        return new UserType(
+                input.readString(),
+                input.readString(),
+                input.readBoolean() ? input.readString() : null,
+                input.readString(),
+                input.readBoolean(),
+                input.readList(() -> new UserType.Label(input.readVarint(), input.readString())));
     }
 
     private static Table readTable(ByteReader input) {

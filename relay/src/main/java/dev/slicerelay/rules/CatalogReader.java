@@ -32,6 +32,7 @@ final class CatalogReader {
     private static final int MAX_DECIMAL_SCALE = 290;
 
     private final Connection connection;
+    private final ColumnUserTypes userTypes;
     private final Map<Long, Relation> relations = new LinkedHashMap<>();
     private final Map<Long, List<Collation>> collations;
     private final Map<Long, List<SourceColumn>> columns;
@@ -49,6 +50,7 @@ final class CatalogReader {
                         row.getString("collname"),
                         row.getBoolean("collisdeterministic"),
                         row.getBoolean("byte_ordered")));
+        userTypes = new ColumnUserTypes(connection);
         columns = queryGroups("read-columns.sql", this::readColumn);
     }
 
@@ -177,7 +179,7 @@ final class CatalogReader {
                 .getOrDefault(row.getLong("attcollation"), List.of(Collation.NONE))
                 .getFirst();
         return new SourceColumn(
-                column.withInitialValue(InitialValues.readInitialValue(row)),
+                column.withInitialValue(InitialValues.readInitialValue(row)).withUserType(userTypes.findType(row)),
                 type,
                 collation,
                 row.getBoolean("is_partition_key"));

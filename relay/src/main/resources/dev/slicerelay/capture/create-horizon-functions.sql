@@ -30,7 +30,8 @@ BEGIN
             UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (relations)
             UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (relations)
             UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (relations) AND tgname >= 'slicerelay'
-            UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (types)
+            UNION ALL SELECT unnest(ARRAY[t.xmin, (SELECT xmin FROM pg_namespace WHERE oid = typnamespace)])
+                FROM pg_type t WHERE oid = ANY (types)
             UNION ALL (SELECT xmin FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY enumtypid, enumsortorder)
         ), hash_record_extended(ROW(rules_revision, pause_revision, tableoid, pg_postmaster_start_time(),
             (SELECT oid FROM pg_database WHERE datname = current_database())), 0))

@@ -29,8 +29,10 @@ class UpgradeTest {
     private static final long SLICE_BYTES = 1_000_000;
     private static final String SCHEMA = """
             CREATE TABLE branch (id integer PRIMARY KEY);
+            CREATE TYPE tier AS ENUM ('silver', 'gold');
             CREATE TABLE account (
-                id integer PRIMARY KEY, branch_id integer NOT NULL REFERENCES branch, name text, balance numeric, body text);
+                id integer PRIMARY KEY, branch_id integer NOT NULL REFERENCES branch, name text, balance numeric, body text,
+                tier tier DEFAULT 'gold');
             INSERT INTO branch VALUES (1), (2), (3);
             INSERT INTO account
             SELECT n, 1 + n % 3, 'Account ' || n, n * 1.50, (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 64) part)
@@ -51,6 +53,7 @@ class UpgradeTest {
             for (OfficeProcess office : offices) {
                 office.getDatabase().execute("ALTER TABLE account ADD note text");
                 office.getDatabase().execute("UPDATE account SET note = 'Local' WHERE id < 3");
+                office.getDatabase().execute("CREATE VIEW gold AS SELECT id FROM account WHERE tier = 'gold'");
                 office.getDatabase().execute("CREATE UNIQUE INDEX local_name ON account (name)");
             }
             source.execute("UPDATE account SET name = 'Account ' || (id - 3), balance = 7.10 WHERE id BETWEEN 3 AND 5");
@@ -111,8 +114,14 @@ class UpgradeTest {
                     .containsExactly("PARKED");
             assertThat(database.queryRows("SELECT note FROM account WHERE balance = 9.5 AND balance < 10"))
                     .containsExactly("Local");
+            assertThat(database.queryLong("SELECT count(*) FROM gold")).isEqualTo(1000);
             database.execute("DROP INDEX local_name");
         }
+        assertThat(cluster.getOffices()
+                        .get(1)
+                        .getDatabase()
+                        .queryLong("SELECT count(*) FROM account WHERE tier > 'silver'"))
+                .isEqualTo(1000);
         cluster.runCommand("parked", "retry").requireSuccess();
         SliceOracle oracle = new SliceOracle(cluster.getSource(), RULES);
         for (OfficeProcess office : cluster.getOffices()) {

@@ -154,14 +154,24 @@ public final class BoundTable {
             case REAL, DOUBLE, PADDED_TEXT -> false;
             case NUMERIC -> exactTypes;
             case TEXT ->
-                local.managed() && BYTEWISE_TYPE.matcher(column.sqlType()).matches();
+                local.managed()
+                        && !hasExtensionType(column)
+                        && BYTEWISE_TYPE.matcher(column.sqlType()).matches();
             default -> true;
         };
     }
 
-    /** Returns whether a user's type or collation may equate keys that are distinct at the source. */
+    private boolean hasExtensionType(Column column) {
+        return column.userType() != null
+                && !column.hasEnumType()
+                && !local.getColumn(column.name()).type().equalsIgnoreCase("text");
+    }
+
+    /** Returns whether a user's type or collation, or citext under another locale, may equate keys that are distinct at the source. */
     public boolean mayEquateDistinctKeys() {
-        return !local.managed() && !keyColumns.stream().allMatch(this::isComparedBytewise);
+        return local.managed()
+                ? keyColumns.stream().anyMatch(this::hasExtensionType)
+                : !keyColumns.stream().allMatch(this::isComparedBytewise);
     }
 
     public static List<Integer> listIndexes(List<?> list) {

@@ -32,6 +32,10 @@ public interface Dialect extends AutoCloseable {
 
     SchemaStatements getSchemaStatements();
 
+    default UserTypes getUserTypes() {
+        return UserTypes.NONE;
+    }
+
     LocalValueSyntax getLocalValueSyntax();
 
     Transactions getTransactions();

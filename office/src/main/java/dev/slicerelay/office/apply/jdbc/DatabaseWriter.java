@@ -113,6 +113,7 @@ final class DatabaseWriter implements AutoCloseable {
         warnings.addAll(dialect.getRowStatements().listValueWarnings(local.schema()));
         warnings.addAll(dialect.pollStorageWarnings());
         warnings.addAll(orphanedTables.pollWarnings(local.schema()));
+        warnings.addAll(dialect.getUserTypes().listWarnings());
         warnings.addAll(mergeReporter.listWarnings());
         return warnings;
     }
@@ -133,6 +134,20 @@ final class DatabaseWriter implements AutoCloseable {
                 dialect.getWriteMonitor().saveVerifiedState();
             }
         });
+    }
+
+    /** See {@link dev.slicerelay.office.apply.dialect.UserTypes#convertColumns}. It may follow a commit, so it does not throw. */
+    void convertColumns() {
+        try {
+            runOrInvalidate(() -> {
+                if (dialect.getUserTypes().convertColumns(local.schema())) {
+                    executor.invalidateBinding();
+                }
+                dialect.getTransactions().rollbackTransaction();
+            });
+        } catch (SQLException e) {
+            LOG.warn("Reopening the office database after a conversion of column types: {}", dialect.describeError(e));
+        }
     }
 
     void storeFreshness(Instant time) throws SQLException {
@@ -175,6 +190,10 @@ final class DatabaseWriter implements AutoCloseable {
             throws SQLException {
         if (storedSchema == null) {
             runOrInvalidate(() -> dialect.getTransactions().prepareStorage(expectedRowCount));
+        }
+        if (!schema.equals(storedSchema)) {
+            executor.invalidateBinding();
+            runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
         TransactionWork work = new TransactionWork(
                 schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);

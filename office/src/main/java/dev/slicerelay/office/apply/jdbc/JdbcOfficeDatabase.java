@@ -117,6 +117,9 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                     inspections.forEach(SnapshotInspection::close);
                 }
                 current.applyDelivery(schema, to, chunks, expectedRowCount);
+                if (!schema.equals(stored)) {
+                    convertColumns(current);
+                }
                 return "";
             });
         } catch (OfficeDatabaseException e) {
@@ -171,6 +174,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     public void storeFreshness(Instant time) {
         callWriter(current -> {
             current.storeFreshness(time);
+            convertColumns(current);
             return current;
         });
     }
@@ -196,6 +200,13 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         inspections.forEach(SnapshotInspection::close);
         closeWriter();
         backend.close();
+    }
+
+    /** DDL would wait for the table locks of an inspection, so the next {@link #storeFreshness} makes the attempt instead. */
+    private void convertColumns(DatabaseWriter current) {
+        if (current.isUsable() && inspections.stream().allMatch(SnapshotInspection::isClosed)) {
+            current.convertColumns();
+        }
     }
 
     private <T> T callWriter(WriterCall<T> call) {

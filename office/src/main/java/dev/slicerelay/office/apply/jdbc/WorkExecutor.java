@@ -174,6 +174,9 @@ final class WorkExecutor {
             throws SQLException {
         boolean sameSchema = work.schema().equals(storedSchema);
         BoundSchema bound = migration.prepareTables();
+        if (!sameSchema) {
+            dialect.getUserTypes().renameLabels();
+        }
         if (migration.hasChangedCatalog()) {
             catalogVersion = dialect.readCatalogVersion();
         }

@@ -153,12 +153,15 @@ public final class Migration {
         currentCatalog = hasChangedCatalog() ? null : catalog;
         createIndexes(table -> !createdTables.get(table));
         isBindingCurrent = true;
+        LocalCatalog migrated = readCatalog();
         return new BoundSchema(
                 schema,
                 dialect.getRowStatements().getCodec(),
                 dialect::getTableName,
-                readCatalog(),
-                key -> createdTables.get(key.childTable()) && objects.isDeclarable(key) && problems.isEmpty());
+                migrated,
+                key -> createdTables.get(key.childTable())
+                        && objects.isDeclarable(key, migrated)
+                        && problems.isEmpty());
     }
 
     private Map<Integer, TableMapping> mapTables(LocalCatalog catalog) throws SQLException {

@@ -184,7 +184,7 @@ final class SchemaObjects {
             List<String> parentColumns =
                     SqlText.getColumnNames(schema.getTable(key.parentTable()), key.parentColumns());
             if (!existingNames.contains(name)
-                    && isDeclarable(key)
+                    && isDeclarable(key, catalog)
                     && catalog.getTable(parent).hasUniqueIndex(parentColumns)) {
                 existingNames.add(name);
                 definitions.add("CONSTRAINT " + SqlText.quoteName(name) + " FOREIGN KEY ("
@@ -196,20 +196,31 @@ final class SchemaObjects {
         return definitions;
     }
 
-    boolean isDeclarable(ForeignKey key) {
+    boolean isDeclarable(ForeignKey key, LocalCatalog catalog) {
         List<Column> childColumns = schema.getTable(key.childTable()).getColumns(key.childColumns());
         List<Column> parentColumns = schema.getTable(key.parentTable()).getColumns(key.parentColumns());
         return key.enforced()
                 && IntStream.range(0, childColumns.size())
                         .allMatch(index -> dialect.getSchemaStatements()
-                                .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index)));
+                                        .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index))
+                                && (!childColumns.get(index).hasEnumType()
+                                        || getLocalType(catalog, key.childTable(), childColumns.get(index))
+                                                .equalsIgnoreCase(getLocalType(
+                                                        catalog, key.parentTable(), parentColumns.get(index)))));
+    }
+
+    private String getLocalType(LocalCatalog catalog, int table, Column column) {
+        return catalog.getTable(dialect.getTableName(schema.getTable(table)))
+                .getColumn(column.name())
+                .type();
     }
 
     /** The name also covers the types and the parent's key, because a change of either needs the foreign key dropped. */
     static String getForeignKeyName(Schema schema, ForeignKey key) {
         Table child = schema.getTable(key.childTable());
         Table parent = schema.getTable(key.parentTable());
-        Function<Column, String> identify = column -> column.id() + " " + column.sqlType();
+        Function<Column, String> identify =
+                column -> column.id() + " " + column.sqlType() + (column.hasEnumType() ? " enum" : "");
         return formatName(
                 SqlText.OWN_PREFIX + "reference_",
                 List.of(

@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.dialect.LocalValueSyntax;
 import dev.slicerelay.office.apply.dialect.RowStatements;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.dialect.Transactions;
+import dev.slicerelay.office.apply.dialect.UserTypes;
 import dev.slicerelay.office.apply.dialect.WriteMonitor;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -29,6 +30,7 @@ final class PostgresDialect implements Dialect {
     private final SqlSession session;
     private final PostgresRowStatements rowStatements;
     private final LocalWrites localWrites;
+    private final PostgresUserTypes userTypes = new PostgresUserTypes(this);
 
     private final PostgresTransactions transactions;
 
@@ -51,7 +53,12 @@ final class PostgresDialect implements Dialect {
 
     @Override
     public SchemaStatements getSchemaStatements() {
-        return new PostgresSchemaStatements(this);
+        return new PostgresSchemaStatements(this, userTypes);
+    }
+
+    @Override
+    public UserTypes getUserTypes() {
+        return userTypes;
     }
 
     @Override

@@ -23,24 +23,27 @@ import org.postgresql.PGConnection;
 
 /** PostgreSQL's DDL. */
 final class PostgresSchemaStatements extends SchemaStatements {
-    PostgresSchemaStatements(Dialect dialect) {
+    private final PostgresUserTypes userTypes;
+
+    PostgresSchemaStatements(Dialect dialect, PostgresUserTypes userTypes) {
         super(dialect);
+        this.userTypes = userTypes;
     }
 
     @Override
     public String getColumnType(Column column) {
-        return column.sqlType();
+        return userTypes.getColumnType(column);
     }
 
     @Override
     public void createTable(Table table) throws SQLException {
-        createNamespace(table.namespace());
+        createNamespace(session, table.namespace());
         // An update that finds space in its page writes no index entry.
         session.executeSql(formatCreateTable(table) + " WITH (fillfactor = 85)");
     }
 
     /** CREATE SCHEMA IF NOT EXISTS needs a privilege on the database even when the schema exists. */
-    private void createNamespace(String namespace) throws SQLException {
+    static void createNamespace(SqlSession session, String namespace) throws SQLException {
         if (!session.hasRows("SELECT 1 FROM pg_namespace WHERE nspname = ?", namespace)) {
             session.executeSql("CREATE SCHEMA " + SqlText.quoteName(namespace));
         }
@@ -62,7 +65,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
         if (!from.namespace().equals(to.namespace())) {
-            createNamespace(to.namespace());
+            createNamespace(session, to.namespace());
             alterTable(from, "SET SCHEMA " + SqlText.quoteName(to.namespace()));
         }
         alterTable(new TableName(to.namespace(), from.name()), "RENAME TO " + SqlText.quoteName(to.name()));
@@ -70,7 +73,8 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean needsRetype(Column from, Column to) {
-        return !from.sqlType().equals(to.sqlType());
+        return !from.sqlType().equals(to.sqlType())
+                || (from.userType() != null && !PostgresUserTypes.acceptsValues(from.userType(), to.userType()));
     }
 
     @Override
@@ -171,7 +175,11 @@ final class PostgresSchemaStatements extends SchemaStatements {
         session.executeSql(SqlText.loadResource("postgres/convert-function")
                 .replace("{intermediate}", selectIntermediateType(from, to))
                 .replace("{type}", to.sqlType()));
-        retypeColumn(table, to, "_slicerelay_convert(" + SqlText.quoteName(to.name()) + ")");
+        retypeColumn(
+                table,
+                to,
+                "_slicerelay_convert(" + SqlText.quoteName(to.name())
+                        + (from.userType() == null ? "" : "::" + from.sqlType()) + ")");
         session.executeSql("DROP FUNCTION _slicerelay_convert");
     }
 

@@ -5,6 +5,7 @@ import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.UserType;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
@@ -58,6 +59,11 @@ final class PostgresValueCodec extends ValueCodec {
 
     @Override
     public boolean isExactType(Column column, String localType) {
+        UserType type = column.userType();
+        if (type != null && ("." + localType.replace("\"", "")).endsWith("." + type.name() + type.formatSuffix())) {
+            return true;
+        }
+
         return localType.equals(column.sqlType())
                 && (!MoneyText.isMoney(column)
                         || moneyFractionDigits >= MoneyText.C_LOCALE_FRACTION_DIGITS + column.scale());

@@ -142,6 +142,15 @@ final class TableRewrite {
                         .toList());
     }
 
+    /** Drops the objects that the query in {@code resource} returns for {@code column}. Returns the statements that restore them. */
+    List<String> dropObjects(String resource, TableName table, String column) throws SQLException {
+        List<SuspendedObject> objects = readObjects(resource, table.toSql(), column);
+        for (SuspendedObject object : objects) {
+            session.executeSql(object.suspendSql());
+        }
+        return objects.stream().map(SuspendedObject::restoreSql).toList();
+    }
+
     private List<SuspendedObject> readObjects(String resource, Object... parameters) throws SQLException {
         return session.queryList(
                 TABLE_TREE + SqlText.loadResource(resource),
