@@ -1,7 +1,7 @@
 import { createBadge, createElement, createFigure, createTable, getElement, setContent } from './dom.js';
 import { formatBytes, formatCount, formatMillis, formatNumber, formatState } from './format.js';
 import { renderPlot } from './plot.js';
-import { describeActivity, getLagSeverity, getOfficeSeverity, getStateSeverity } from './states.js';
+import { describeActivity, formatOfficeState, getLagSeverity, getOfficeSeverity, getStateSeverity } from './states.js';
 
 const INITIAL_ROW_COUNT = 50;
 const SEVERITY_LABELS = {
@@ -12,12 +12,11 @@ const SEVERITY_LABELS = {
   inactive: 'inactive',
 };
 
-const createStateBadge = ({ state }) => createBadge(formatState(state), getStateSeverity(state));
 const getOfficeUrl = (office) => `#${new URLSearchParams({ office: office.office })}`;
 
 const RELAY_COLUMNS = [
   ['Relay', (relay) => relay.address],
-  ['State', createStateBadge],
+  ['State', ({ state }) => createBadge(formatState(state), getStateSeverity(state))],
   ['Lag', (relay) => (relay.state === 'ready' ? formatMillis(relay.lagMillis) : '–'), 'number'],
   ['Horizon', (relay) => formatNumber(relay.horizon), 'number'],
   ['Offices', (relay) => formatNumber(relay.officeCount), 'number'],
@@ -29,17 +28,17 @@ const RELAY_COLUMNS = [
 
 const OFFICE_COLUMNS = [
   ['Office', (office) => createElement('a', { href: getOfficeUrl(office) }, office.office)],
-  ['State', createStateBadge],
+  ['State', (office) => createBadge(formatOfficeState(office), getOfficeSeverity(office))],
   ['Lag', (office) => (office.relay ? formatMillis(office.lagMillis) : '–'), 'number'],
-  ['Rows', (office) => formatNumber(office.rowCount), 'number'],
+  ['Rows', (office) => formatNumber(office.rowCount), 'number wide-only'],
   [
     'Parked',
     (office) => (office.parkedCount ? createBadge(formatNumber(office.parkedCount), 'warning') : '0'),
     'number',
   ],
-  ['Held', (office) => formatNumber(office.heldCount), 'number'],
-  ['Retained', (office) => formatNumber(office.retainedCount), 'number'],
-  ['Relay', (office) => (office.connected ? office.relay : '–')],
+  ['Held', (office) => formatNumber(office.heldCount), 'number wide-only'],
+  ['Retained', (office) => formatNumber(office.retainedCount), 'number wide-only'],
+  ['Relay', (office) => (office.connected ? office.relay : '–'), 'wide-only'],
   ['Detail', describeActivity],
 ];
 
@@ -85,14 +84,31 @@ function describeTransaction({ pid }) {
   return pid === 0 ? 'prepared' : `process ${pid}`;
 }
 
+/** Returns the terms that the page uses for the office's condition. */
+function listTerms(office) {
+  return [
+    formatState(office.state),
+    formatOfficeState(office),
+    SEVERITY_LABELS[getOfficeSeverity(office)],
+    office.connected ? 'connected' : 'not connected',
+    ...['parked', 'held', 'retained'].filter((state) => office[`${state}Count`] > 0).map((state) => `${state} rows`),
+  ];
+}
+
+function formatDetails(office) {
+  const activity = describeActivity(office);
+  return `${office.connected ? office.relay : ''} ${activity.textContent ?? activity}`.toLowerCase();
+}
+
 /** Returns the offices that match the query, with an exact match of the id first. */
 function searchOffices(offices, query) {
+  // A number is an id, and "current" must not find an error that contains that word.
+  const searchesDetails = /\D/.test(query) && !Object.values(SEVERITY_LABELS).includes(query);
   const isExactMatch = (office) => office.office.toLowerCase() === query;
   const isPartialMatch = (office) =>
     office.office.toLowerCase().includes(query) ||
-    formatState(office.state).startsWith(query) ||
-    ['parked', 'held', 'retained'].some((state) => state === query && office[`${state}Count`] > 0) ||
-    (office.connected && /\D/.test(query) && office.relay.toLowerCase().includes(query));
+    listTerms(office).some((term) => term.startsWith(formatState(query))) ||
+    (searchesDetails && !getStateSeverity(query) && formatDetails(office).includes(query));
   return [
     ...offices.filter(isExactMatch),
     ...offices.filter((office) => !isExactMatch(office) && isPartialMatch(office)),
@@ -115,7 +131,7 @@ function renderOffices(offices, showAll) {
       createElement('a', {
         href: getOfficeUrl(office),
         class: getOfficeSeverity(office),
-        title: `${office.office}: ${formatState(office.state)}`,
+        title: `${office.office}: ${formatOfficeState(office)}`,
         tabindex: -1,
       }),
     ),

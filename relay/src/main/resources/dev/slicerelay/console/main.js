@@ -1,21 +1,44 @@
 import { clearPassword, fetchResource, storePassword } from './api.js';
 import { createElement, createError, createNote, getElement, setContent } from './dom.js';
 import { renderFleetPage } from './fleet.js';
-import { formatCount, formatState, formatTime } from './format.js';
-import { clearRowData, renderOfficePage } from './office.js';
+import { formatCount, formatMillis, formatState, formatTime } from './format.js';
+import { clearRowData, renderOfficePage, retryFailedPanels } from './office.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const REFRESH_TIMEOUT_MILLIS = 10_000;
 const MAX_WARNING_COUNT = 10;
+const PAGE_STATE_KEY = 'slicerelay-page-state';
 
 let view = { confidential: false, signedIn: false, fleet: null, samples: [] };
 /** Why the page shows outdated values, or an empty string. */
 let failure = '';
 let refreshCount = 0;
-let showAllOffices = false;
+/** What the tab keeps through a reload, with the scroll position of each page by its URL fragment. */
+const pageState = { search: '', showAll: false, scrollY: {}, ...JSON.parse(sessionStorage.getItem(PAGE_STATE_KEY)) };
+/** The URL fragment of the page that is rendered, or null. */
+let renderedHash = null;
+
+function savePageState() {
+  pageState.search = getElement('search').value;
+  if (renderedHash !== null) pageState.scrollY = { '': pageState.scrollY[''], [renderedHash]: scrollY };
+  sessionStorage.setItem(PAGE_STATE_KEY, JSON.stringify(pageState));
+}
 
 function createWarning({ kind, text }) {
   return createElement('p', { class: 'message warning' }, createElement('b', {}, `${formatState(kind)}: `), text);
+}
+
+function createPendingMessage({ ageMillis, relays }) {
+  const progress = relays.map(
+    ({ address, prepared }) => `Relay ${address} ${prepared ? 'has prepared' : 'is preparing'} it.`,
+  );
+  return createElement(
+    'p',
+    { class: 'message busy' },
+    `A change of the rules or the schema has been pending for ${formatMillis(ageMillis)}. `,
+    progress.join(' ') || 'No relay is preparing it yet.',
+    ' For details, run: slicerelay status',
+  );
 }
 
 function createMessages() {
@@ -25,13 +48,14 @@ function createMessages() {
   const omittedCount = warnings.length - MAX_WARNING_COUNT;
   return [
     ...problems.map(createError),
-    pendingDefinition ? createNote('A change of the rules or the schema is pending: see slicerelay status') : '',
+    pendingDefinition ? createPendingMessage(pendingDefinition) : '',
     ...warnings.slice(0, MAX_WARNING_COUNT).map(createWarning),
     omittedCount > 0 ? createNote(`${formatCount(omittedCount, 'more warning')}: see slicerelay status`) : '',
   ];
 }
 
 function renderPage() {
+  savePageState();
   const officeId = new URLSearchParams(location.hash.slice(1)).get('office');
   document.title = officeId === null ? 'slicerelay' : `Office ${officeId} · slicerelay`;
   document.querySelector('main').classList.toggle('stale', failure !== '');
@@ -45,8 +69,12 @@ function renderPage() {
   getElement('office-page').hidden = !view.fleet || officeId === null;
   if (officeId === null || !view.signedIn) clearRowData();
   if (!view.fleet) return;
-  if (officeId === null) renderFleetPage(view, showAllOffices);
+  if (officeId === null) renderFleetPage(view, pageState.showAll);
   else renderOfficePage(view, officeId);
+  if (location.hash !== renderedHash) {
+    renderedHash = location.hash;
+    scrollTo(0, pageState.scrollY[renderedHash] ?? 0);
+  }
 }
 
 /** Reloads the fleet, and returns the relay's answer, or null if there is none. */
@@ -54,6 +82,10 @@ async function refreshView() {
   const refreshNumber = ++refreshCount;
   const latest = await fetchResource('fleet', {}, REFRESH_TIMEOUT_MILLIS).catch(() => null);
   if (refreshNumber === refreshCount) {
+    if (failure && latest?.fleet) {
+      getElement('sign-in-error').hidden = true;
+      retryFailedPanels();
+    }
     view = { ...view, ...latest, fleet: latest?.fleet ?? view.fleet };
     failure = latest?.fleet
       ? ''
@@ -75,14 +107,27 @@ async function refreshPeriodically() {
   setTimeout(refreshPeriodically, REFRESH_INTERVAL_MILLIS);
 }
 
-getElement('sign-in').addEventListener('click', () => getElement('sign-in-dialog').showModal());
+getElement('sign-in').addEventListener('click', () => {
+  getElement('sign-in-error').hidden = true;
+  getElement('sign-in-dialog').showModal();
+});
+getElement('cancel-sign-in').addEventListener('click', () => getElement('sign-in-dialog').close());
+getElement('sign-in-dialog').addEventListener('close', () => {
+  getElement('sign-in-form').reset();
+  if (view.signedIn) return;
+  // The new request supersedes one that is still checking the password.
+  clearPassword();
+  refreshView();
+});
 getElement('sign-in-form').addEventListener('submit', async (event) => {
   event.preventDefault();
   storePassword(event.target.elements.password.value);
   event.target.reset();
   getElement('sign-in-error').hidden = true;
   const answer = await refreshView();
+  if (!getElement('sign-in-dialog').open) return;
   const accepted = answer?.signedIn ?? false;
+  view.signedIn = accepted;
   setContent('sign-in-error', accepted ? '' : describeSignInFailure(answer));
   getElement('sign-in-error').hidden = accepted;
   if (accepted) getElement('sign-in-dialog').close();
@@ -94,11 +139,13 @@ getElement('sign-out').addEventListener('click', () => {
 });
 getElement('search').addEventListener('input', renderPage);
 getElement('show-all').addEventListener('click', () => {
-  showAllOffices = true;
+  pageState.showAll = true;
   renderPage();
 });
-addEventListener('hashchange', () => {
-  renderPage();
-  scrollTo(0, 0);
-});
+addEventListener('hashchange', renderPage);
+addEventListener('resize', renderPage);
+addEventListener('pagehide', savePageState);
+// The browser would restore the position before the page has its content.
+history.scrollRestoration = 'manual';
+getElement('search').value = pageState.search;
 refreshPeriodically();

@@ -1,7 +1,7 @@
 import { createBadge, createElement, createFigure, createNote, createTable, getElement, setContent } from './dom.js';
-import { formatCount, formatMillis, formatNumber, formatState } from './format.js';
+import { formatCount, formatMillis, formatNumber } from './format.js';
 import { Panel } from './panel.js';
-import { describeActivity, getLagSeverity, getStateSeverity } from './states.js';
+import { describeActivity, formatOfficeState, getLagSeverity, getOfficeSeverity } from './states.js';
 
 const LEDGER_COLUMNS = [
   ['Table', (table) => table.table],
@@ -18,6 +18,7 @@ const ROW_SEVERITIES = { delivered: 'good', absent: 'inactive' };
 const ledgerPanel = new Panel('ledger', 'ledger', createLedger);
 const exceptionPanel = new Panel('exceptions', 'exceptions', createExceptionList);
 const explanationPanel = new Panel('explanation', 'explain', createExplanation);
+const panels = [ledgerPanel, exceptionPanel, explanationPanel];
 
 /** The office whose row data is shown, or null. */
 let shownOfficeId = null;
@@ -73,8 +74,12 @@ function createExplanation({ inSlice, lines, state, detail }) {
 /** Removes all row data from the page. */
 export function clearRowData() {
   shownOfficeId = null;
-  for (const panel of [ledgerPanel, exceptionPanel, explanationPanel]) panel.clearContent();
+  for (const panel of panels) panel.clearContent();
   getElement('explain-form').reset();
+}
+
+export function retryFailedPanels() {
+  for (const panel of panels) panel.retryIfFailed();
 }
 
 function renderRowData(office, source) {
@@ -103,9 +108,9 @@ export function renderOfficePage({ fleet, signedIn }, officeId) {
     'office-figures',
     createFigure(
       'State',
-      formatState(office.state),
+      formatOfficeState(office),
       office.connected ? `on ${office.relay}` : 'not connected',
-      getStateSeverity(office.state),
+      getOfficeSeverity(office),
     ),
     createFigure(
       'Lag',

@@ -40,6 +40,11 @@ export class Panel {
     }
   }
 
+  /** Lets the next refresh repeat a failed query without delay. */
+  retryIfFailed() {
+    if (this.#query?.version === null) this.#query.nextLoadMillis = 0;
+  }
+
   async #loadContent(query) {
     const startMillis = performance.now();
     query.nextLoadMillis = Number.POSITIVE_INFINITY;
@@ -51,10 +56,11 @@ export class Panel {
       query.nextLoadMillis = endMillis + Math.min(MAX_IDLE_MILLIS, IDLE_FACTOR * (endMillis - startMillis));
     }
     if (reason) query.version = null;
-    const json = JSON.stringify(reason ? reason.message : value);
+    const message = reason?.cause ? reason.message : 'This relay does not answer.';
+    const json = JSON.stringify(reason ? message : value);
     if (json !== query.json) {
       query.json = json;
-      this.#element.replaceChildren(...(reason ? [createError(reason.message)] : this.#createContent(value)));
+      this.#element.replaceChildren(...(reason ? [createError(message)] : this.#createContent(value)));
     }
   }
 }

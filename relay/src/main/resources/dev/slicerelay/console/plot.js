@@ -1,9 +1,8 @@
-import { createElement, createNote, fillElement, setContent } from './dom.js';
+import { createElement, createNote, fillElement, getElement, setContent } from './dom.js';
 import { formatTime } from './format.js';
 
-const WIDTH = 620;
 const HEIGHT = 150;
-const AREA = { left: 58, right: WIDTH - 2, top: 12, bottom: HEIGHT - 20 };
+const AREA = { left: 58, top: 12, bottom: HEIGHT - 20 };
 const MAX_SAMPLE_GAP_MILLIS = 10_000;
 
 function createShape(tag, attributes, ...children) {
@@ -26,14 +25,16 @@ export function renderPlot(id, samples, series, formatValue) {
   const limit = roundUpLimit(
     Math.max(10, ...series.flatMap(([, property]) => samples.map((sample) => sample[property]))),
   );
-  const scaleX = (fraction) => AREA.left + fraction * (AREA.right - AREA.left);
+  // One unit is one pixel, so labels have the same size at every width.
+  const width = getElement(id).clientWidth;
+  const scaleX = (fraction) => AREA.left + fraction * (width - 2 - AREA.left);
   const scaleY = (fraction) => AREA.bottom - fraction * (AREA.bottom - AREA.top);
   const axes = [
     [0, 'start'],
     [0.5, 'middle'],
     [1, 'end'],
   ].flatMap(([fraction, anchor]) => [
-    createShape('line', { x1: AREA.left, x2: AREA.right, y1: scaleY(fraction), y2: scaleY(fraction) }),
+    createShape('line', { x1: scaleX(0), x2: scaleX(1), y1: scaleY(fraction), y2: scaleY(fraction) }),
     createShape(
       'text',
       { x: AREA.left - 8, y: scaleY(fraction) + 4, 'text-anchor': 'end' },
@@ -61,6 +62,6 @@ export function renderPlot(id, samples, series, formatValue) {
   setContent(
     id,
     createElement('div', { class: 'legend' }, ...legend),
-    createShape('svg', { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, 'aria-hidden': true }, ...axes, ...paths),
+    createShape('svg', { viewBox: `0 0 ${width} ${HEIGHT}`, 'aria-hidden': true }, ...axes, ...paths),
   );
 }

@@ -1,5 +1,5 @@
 import { createElement } from './dom.js';
-import { formatCount, formatMillis, formatNumber } from './format.js';
+import { formatCount, formatMillis, formatNumber, formatState } from './format.js';
 
 const HIGH_LAG_MILLIS = 10_000;
 
@@ -31,10 +31,17 @@ export function getLagSeverity(lagMillis) {
   return lagMillis >= HIGH_LAG_MILLIS ? 'warning' : '';
 }
 
+function isDegraded(office) {
+  const exceptionCount = office.parkedCount + office.heldCount + office.retainedCount;
+  return office.state === 'live' && (exceptionCount > 0 || office.lagMillis >= HIGH_LAG_MILLIS);
+}
+
 export function getOfficeSeverity(office) {
-  const degraded =
-    office.parkedCount + office.heldCount + office.retainedCount > 0 || office.lagMillis >= HIGH_LAG_MILLIS;
-  return office.state === 'live' && degraded ? 'warning' : getStateSeverity(office.state);
+  return isDegraded(office) ? 'warning' : getStateSeverity(office.state);
+}
+
+export function formatOfficeState(office) {
+  return formatState(office.state) + (isDegraded(office) ? ', degraded' : '');
 }
 
 /** Returns the office's error, silence or transfer progress, or an empty string. */

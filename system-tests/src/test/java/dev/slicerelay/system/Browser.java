@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import java.util.Map;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,7 +52,14 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
                 .until(() -> driver.findElement(By.cssSelector(selector)), WebElement::isDisplayed);
     }
 
-    int countElements(String selector) {
+    void setViewport(int width, int height) {
+driver.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+}
+
+/** Returns the value of a numeric JavaScript {@code expression}, rounded. */
+long evaluateNumber(String expression) { return (Long) Objects.requireNonNull(driver.executeScript("return Math.round(" + expression + ")")); }
+
+int countElements(String selector) {
         return driver.findElements(By.cssSelector(selector)).size();
     }
 

@@ -1,5 +1,12 @@
 package dev.slicerelay.system;
 
+import static org.awaitility.Awaitility.await;
+import java.sql.Connection;
+import java.sql.SQLException;
+import dev.slicerelay.testkit.RelayProcess;
+import dev.slicerelay.testkit.Queries;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.DatabaseKind;
@@ -22,13 +29,13 @@ final class ConsoleBrowserTest {
     private final String address = "127.0.0.1:" + Ports.allocatePort();
 
     @Test
-    void operatorFindsAndExplainsARefusalAmong1500Offices() throws IOException {
+    void operatorFindsAndExplainsARefusalAmong1500Offices() throws IOException, SQLException {
         try (Browser browser = Browser.start()) {
             OfficeProcess office = startClusterWithRefusal();
             browser.driver().get("https://" + address + "/");
             checkFleetPage(browser);
+checkPhoneWidth(browser);
 
-            browser.findElement("#offices a").click();
             browser.waitForText("#sign-in-notice", "Sign in");
             assertThat(browser.driver().getPageSource()).doesNotContain("onerror");
             signIn(browser);
@@ -50,13 +57,83 @@ final class ConsoleBrowserTest {
 
             cluster.runCommand("console-password", "--rotate").requireSuccess();
             browser.waitForText("#sign-in-notice", "Sign in");
-            cluster.getRelays().getFirst().kill();
-            browser.waitForText("#problems", "does not answer");
-            browser.findElement("#sign-in").click();
-            browser.findElement("[name=password]").sendKeys("any\n");
-            browser.waitForText("#sign-in-error", "does not answer");
-        }
-    }
+            checkPauseAndPendingDefinition(browser);
+checkLostConnection(browser);
+} }
+
+private void checkPauseAndPendingDefinition(Browser browser) throws IOException, SQLException {
+browser.findElement("h1 a").click();
+cluster.runHelperCommand("pause", "--office", "1").requireSuccess();
+enterSearch(browser, "paused");
+browser.waitForText("#offices tbody", "1", "paused");
+
+fixture.commitSql("CREATE TABLE notice (id integer PRIMARY KEY)");
+RelayProcess relay = cluster.getRelays().getFirst();
+relay.stop();
+fixture.installRules(Queries.loadResource(ShopSchema.class, "shop.yaml").replace("rules:\n", "rules:\n  - {table: notice, all_offices: true}\n"));
+try (Connection _ = fixture.beginTransaction("LOCK notice")) {
+relay.start();
+browser.waitForText("#problems", "has been pending", relay.getAddress() + " is preparing");
+browser.saveScreenshot("pending");
+}
+await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("#problems .busy") == 0);
+}
+
+private void checkLostConnection(Browser browser) throws IOException {
+enterSearch(browser, "");
+browser.setViewport(375, 740);
+browser.driver().executeScript("document.getElementById('offices').scrollIntoView(); scrollBy(0, -150)");
+cluster.getRelays().getFirst().kill();
+browser.waitForText("#problems", "does not answer");
+assertThat(browser.evaluateNumber("document.getElementById('problems').getBoundingClientRect().top")).isBetween(0L, 20L);
+browser.saveScreenshot("phone-lost-connection");
+
+browser.findElement("#sign-in").click();
+browser.findElement("[name=password]").sendKeys("any\n");
+browser.waitForText("#sign-in-error", "does not answer");
+browser.saveScreenshot("phone-sign-in");
+cluster.getRelays().getFirst().start();
+await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("main.stale, #sign-in-error:not([hidden])") == 0);
+browser.findElement("#cancel-sign-in").click();
+assertThat(browser.countElements("dialog[open]")).isZero();
+}
+
+/** Ends on the page of the degraded office. */
+private static void checkPhoneWidth(Browser browser) throws IOException {
+browser.setViewport(375, 1500);
+enterSearch(browser, "Degraded");
+assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+assertThat(browser.countElements("#offices .good")).isZero();
+assertThat(browser.evaluateNumber("document.querySelector('#lag-plot text').getBoundingClientRect().height")).isGreaterThan(10);
+assertThat(browser.evaluateNumber("document.documentElement.scrollWidth")).isLessThanOrEqualTo(375);
+browser.saveScreenshot("phone-fleet");
+
+new Actions(browser.driver()).click(browser.findElement("#offices .badge")).perform();
+browser.waitForText("#office-figures .warning", "live, degraded");
+browser.saveScreenshot("phone-office");
+browser.setViewport(1360, 1100);
+}
+
+private static void checkPageStateIsKept(Browser browser) {
+enterSearch(browser, "never connected");
+browser.driver().executeScript("scrollTo(0, 9000)");
+browser.driver().navigate().refresh();
+browser.waitForText("#office-legend", "1,498 inactive");
+assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
+
+browser.driver().executeScript("document.querySelector('#offices a').click()");
+browser.waitForText("#office-title", "Office");
+browser.driver().navigate().refresh();
+browser.waitForText("#office-title", "Office");
+browser.driver().navigate().back();
+browser.waitForText("#office-legend", "1,498 inactive");
+assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
+assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1498);
+}
+
+private static void enterSearch(Browser browser, String query) {
+browser.findElement("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, query);
+}
 
     private OfficeProcess startClusterWithRefusal() {
         ShopSchema.install(fixture);
@@ -98,8 +175,8 @@ final class ConsoleBrowserTest {
         assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1500);
         browser.findElement("#search").sendKeys("1499");
         assertThat(browser.findElement("#offices a").getText()).isEqualTo("1499");
-        browser.findElement("#search").sendKeys("\b\b\b\bparked");
-        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+        browser.findElement("#search").sendKeys("\b\b\b\bparked"); assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+checkPageStateIsKept(browser);
     }
 
     private void signIn(Browser browser) {
