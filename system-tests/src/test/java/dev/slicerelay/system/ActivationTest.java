@@ -45,7 +45,7 @@ final class ActivationTest {
         RelayProcess first = cluster.startRelay(sourceLink.routeDatabase(source));
         RelayProcess second = cluster.startRelay();
         startOffices();
-        suppressActivation();
+        suppressActivation(source);
         fixture.installRules(RULES + NOTE_RULE);
 
         assertWriteArrives();
@@ -118,7 +118,7 @@ final class ActivationTest {
     }
 
     /** Keeps definitions pending, as a long preparation would. */
-    private void suppressActivation() {
+    static void suppressActivation(Database source) {
         source.execute("""
                 CREATE FUNCTION skip_update() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
                 CREATE TRIGGER skip_activation BEFORE UPDATE ON slicerelay.installation FOR EACH ROW

@@ -1,7 +1,5 @@
 package dev.slicerelay.system;
 
-import java.util.Map;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
@@ -53,13 +53,17 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
     }
 
     void setViewport(int width, int height) {
-driver.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
-}
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
 
-/** Returns the value of a numeric JavaScript {@code expression}, rounded. */
-long evaluateNumber(String expression) { return (Long) Objects.requireNonNull(driver.executeScript("return Math.round(" + expression + ")")); }
+    /** Returns the value of a numeric JavaScript {@code expression}, rounded. */
+    long evaluateNumber(String expression) {
+        return (Long) Objects.requireNonNull(driver.executeScript("return Math.round(" + expression + ")"));
+    }
 
-int countElements(String selector) {
+    int countElements(String selector) {
         return driver.findElements(By.cssSelector(selector)).size();
     }
 

@@ -1,22 +1,19 @@
 package dev.slicerelay.system;
 
-import static org.awaitility.Awaitility.await;
-import java.sql.Connection;
-import java.sql.SQLException;
-import dev.slicerelay.testkit.RelayProcess;
-import dev.slicerelay.testkit.Queries;
-import org.openqa.selenium.Keys;
-import org.openqa.selenium.interactions.Actions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Ports;
+import dev.slicerelay.testkit.Queries;
 import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 
 @Tag("optional")
 final class ConsoleBrowserTest {
@@ -29,12 +26,12 @@ final class ConsoleBrowserTest {
     private final String address = "127.0.0.1:" + Ports.allocatePort();
 
     @Test
-    void operatorFindsAndExplainsARefusalAmong1500Offices() throws IOException, SQLException {
+    void operatorFindsAndExplainsARefusalAmong1500Offices() throws IOException {
         try (Browser browser = Browser.start()) {
             OfficeProcess office = startClusterWithRefusal();
             browser.driver().get("https://" + address + "/");
             checkFleetPage(browser);
-checkPhoneWidth(browser);
+            checkPhoneWidth(browser);
 
             browser.waitForText("#sign-in-notice", "Sign in");
             assertThat(browser.driver().getPageSource()).doesNotContain("onerror");
@@ -58,82 +55,87 @@ checkPhoneWidth(browser);
             cluster.runCommand("console-password", "--rotate").requireSuccess();
             browser.waitForText("#sign-in-notice", "Sign in");
             checkPauseAndPendingDefinition(browser);
-checkLostConnection(browser);
-} }
+            checkLostConnection(browser);
+        }
+    }
 
-private void checkPauseAndPendingDefinition(Browser browser) throws IOException, SQLException {
-browser.findElement("h1 a").click();
-cluster.runHelperCommand("pause", "--office", "1").requireSuccess();
-enterSearch(browser, "paused");
-browser.waitForText("#offices tbody", "1", "paused");
+    private void checkPauseAndPendingDefinition(Browser browser) throws IOException {
+        browser.findElement("h1 a").click();
+        cluster.runHelperCommand("pause", "--office", "1").requireSuccess();
+        enterSearch(browser, "paused");
+        browser.waitForText("#offices tbody", "1", "paused");
 
-fixture.commitSql("CREATE TABLE notice (id integer PRIMARY KEY)");
-RelayProcess relay = cluster.getRelays().getFirst();
-relay.stop();
-fixture.installRules(Queries.loadResource(ShopSchema.class, "shop.yaml").replace("rules:\n", "rules:\n  - {table: notice, all_offices: true}\n"));
-try (Connection _ = fixture.beginTransaction("LOCK notice")) {
-relay.start();
-browser.waitForText("#problems", "has been pending", relay.getAddress() + " is preparing");
-browser.saveScreenshot("pending");
-}
-await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("#problems .busy") == 0);
-}
+        ActivationTest.suppressActivation(fixture.getSource());
+        fixture.installRules(
+                Queries.loadResource(ShopSchema.class, "shop.yaml") + "  - {table: kind, all_offices: true}\n");
+        browser.waitForText(
+                "#problems", "has been pending", cluster.getRelayAddresses().getFirst() + " has prepared");
+        browser.saveScreenshot("pending");
+        fixture.getSource().execute("DROP FUNCTION skip_update CASCADE");
+        await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("#problems .busy") == 0);
+    }
 
-private void checkLostConnection(Browser browser) throws IOException {
-enterSearch(browser, "");
-browser.setViewport(375, 740);
-browser.driver().executeScript("document.getElementById('offices').scrollIntoView(); scrollBy(0, -150)");
-cluster.getRelays().getFirst().kill();
-browser.waitForText("#problems", "does not answer");
-assertThat(browser.evaluateNumber("document.getElementById('problems').getBoundingClientRect().top")).isBetween(0L, 20L);
-browser.saveScreenshot("phone-lost-connection");
+    private void checkLostConnection(Browser browser) throws IOException {
+        enterSearch(browser, "");
+        browser.setViewport(375, 740);
+        browser.driver().executeScript("document.getElementById('offices').scrollIntoView(); scrollBy(0, -150)");
+        cluster.getRelays().getFirst().kill();
+        browser.waitForText("#problems", "does not answer");
+        assertThat(browser.evaluateNumber("document.getElementById('problems').getBoundingClientRect().top"))
+                .isBetween(0L, 20L);
+        browser.saveScreenshot("phone-lost-connection");
 
-browser.findElement("#sign-in").click();
-browser.findElement("[name=password]").sendKeys("any\n");
-browser.waitForText("#sign-in-error", "does not answer");
-browser.saveScreenshot("phone-sign-in");
-cluster.getRelays().getFirst().start();
-await().atMost(ClusterFixture.TIMEOUT).until(() -> browser.countElements("main.stale, #sign-in-error:not([hidden])") == 0);
-browser.findElement("#cancel-sign-in").click();
-assertThat(browser.countElements("dialog[open]")).isZero();
-}
+        browser.findElement("#sign-in").click();
+        browser.findElement("[name=password]").sendKeys("any\n");
+        browser.waitForText("#sign-in-error", "does not answer");
+        browser.saveScreenshot("phone-sign-in");
+        cluster.getRelays().getFirst().start();
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> browser.countElements("main.stale, #sign-in-error:not([hidden])") == 0);
+        browser.findElement("#cancel-sign-in").click();
+        assertThat(browser.countElements("dialog[open]")).isZero();
+    }
 
-/** Ends on the page of the degraded office. */
-private static void checkPhoneWidth(Browser browser) throws IOException {
-browser.setViewport(375, 1500);
-enterSearch(browser, "Degraded");
-assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
-assertThat(browser.countElements("#offices .good")).isZero();
-assertThat(browser.evaluateNumber("document.querySelector('#lag-plot text').getBoundingClientRect().height")).isGreaterThan(10);
-assertThat(browser.evaluateNumber("document.documentElement.scrollWidth")).isLessThanOrEqualTo(375);
-browser.saveScreenshot("phone-fleet");
+    /** Ends on the page of the degraded office. */
+    private static void checkPhoneWidth(Browser browser) throws IOException {
+        browser.setViewport(375, 1500);
+        enterSearch(browser, "Degraded");
+        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+        assertThat(browser.countElements("#offices .good")).isZero();
+        assertThat(browser.evaluateNumber("document.querySelector('#lag-plot text').getBoundingClientRect().height"))
+                .isGreaterThan(10);
+        assertThat(browser.evaluateNumber("document.documentElement.scrollWidth"))
+                .isLessThanOrEqualTo(375);
+        browser.saveScreenshot("phone-fleet");
 
-new Actions(browser.driver()).click(browser.findElement("#offices .badge")).perform();
-browser.waitForText("#office-figures .warning", "live, degraded");
-browser.saveScreenshot("phone-office");
-browser.setViewport(1360, 1100);
-}
+        new Actions(browser.driver())
+                .click(browser.findElement("#offices .badge"))
+                .perform();
+        browser.waitForText("#office-figures .warning", "live, degraded");
+        browser.saveScreenshot("phone-office");
+        browser.setViewport(1360, 1100);
+    }
 
-private static void checkPageStateIsKept(Browser browser) {
-enterSearch(browser, "never connected");
-browser.driver().executeScript("scrollTo(0, 9000)");
-browser.driver().navigate().refresh();
-browser.waitForText("#office-legend", "1,498 inactive");
-assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
+    private static void checkPageStateIsKept(Browser browser) {
+        enterSearch(browser, "never connected");
+        browser.driver().executeScript("scrollTo(0, 9000)");
+        browser.driver().navigate().refresh();
+        browser.waitForText("#office-legend", "1,498 inactive");
+        assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
 
-browser.driver().executeScript("document.querySelector('#offices a').click()");
-browser.waitForText("#office-title", "Office");
-browser.driver().navigate().refresh();
-browser.waitForText("#office-title", "Office");
-browser.driver().navigate().back();
-browser.waitForText("#office-legend", "1,498 inactive");
-assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
-assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1498);
-}
+        browser.driver().executeScript("document.querySelector('#offices a').click()");
+        browser.waitForText("#office-title", "Office");
+        browser.driver().navigate().refresh();
+        browser.waitForText("#office-title", "Office");
+        browser.driver().navigate().back();
+        browser.waitForText("#office-legend", "1,498 inactive");
+        assertThat(browser.evaluateNumber("scrollY")).isBetween(8990L, 9010L);
+        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1498);
+    }
 
-private static void enterSearch(Browser browser, String query) {
-browser.findElement("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, query);
-}
+    private static void enterSearch(Browser browser, String query) {
+        browser.findElement("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, query);
+    }
 
     private OfficeProcess startClusterWithRefusal() {
         ShopSchema.install(fixture);
@@ -175,8 +177,9 @@ browser.findElement("#search").sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELE
         assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1500);
         browser.findElement("#search").sendKeys("1499");
         assertThat(browser.findElement("#offices a").getText()).isEqualTo("1499");
-        browser.findElement("#search").sendKeys("\b\b\b\bparked"); assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
-checkPageStateIsKept(browser);
+        browser.findElement("#search").sendKeys("\b\b\b\bparked");
+        assertThat(browser.countElements("#offices tbody tr")).isEqualTo(1);
+        checkPageStateIsKept(browser);
     }
 
     private void signIn(Browser browser) {

@@ -173,6 +173,7 @@ class LocalValueTest extends OfficeTestBase {
                 "ALTER TABLE product ADD note text",
                 "UPDATE product SET note = 'mine'",
                 "DROP TABLE _slicerelay_local_value",
+                "DROP TABLE _slicerelay_freshness",
                 "DROP TABLE _slicerelay_orphan",
                 "DROP TABLE _slicerelay_orphaned_table",
                 "DROP TABLE _slicerelay_renamed_column",
