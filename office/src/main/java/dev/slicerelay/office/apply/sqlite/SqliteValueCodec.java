@@ -31,7 +31,9 @@ final class SqliteValueCodec extends ValueCodec {
             .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
             .toArray();
 
-    private final SqliteTemporalText temporalText = new SqliteTemporalText();
+    private static final ThreadLocal<SqliteTemporalText> TEMPORAL_TEXT =
+            ThreadLocal.withInitial(SqliteTemporalText::new);
+
     private final Charset encoding;
 
     /** {@code encoding} is the text encoding of the database file. */
@@ -74,7 +76,7 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     SqliteTemporalText getTemporalText() {
-        return temporalText;
+        return TEMPORAL_TEXT.get();
     }
 
     @Override
@@ -91,7 +93,7 @@ final class SqliteValueCodec extends ValueCodec {
         return switch (column.kind()) {
             case INTEGER, BOOLEAN -> value;
             case REAL, DOUBLE, DECIMAL -> encodeDouble(convertNumber(column, value));
-            default -> new String(temporalText.formatValue(column, value), StandardCharsets.ISO_8859_1);
+            default -> new String(getTemporalText().formatValue(column, value), StandardCharsets.ISO_8859_1);
         };
     }
 

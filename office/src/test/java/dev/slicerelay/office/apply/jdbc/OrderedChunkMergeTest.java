@@ -16,7 +16,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Mixes chunks in key order, which a merge reads from the spool, with unordered ones, which it sorts. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
@@ -30,8 +30,8 @@ class OrderedChunkMergeTest {
     private final Map<Integer, String> expectedRows = new TreeMap<>();
 
     @ParameterizedTest
-    @ValueSource(strings = {"bigint", "text"})
-    void lastChangeOfEachKeyWins(String keyType, @TempDir Path directory) throws SQLException {
+    @CsvSource({"bigint, 1100", "text, 1100", "bigint, 3", "text, 3"})
+    void lastChangeOfEachKeyWins(String keyType, int chunkRowCount, @TempDir Path directory) throws SQLException {
         try (TestOffice office = new TestOffice(
                 TestOffice.Engine.SQLITE, directory.resolve("office.db").toString(), 0)) {
             office.setSchema(TestSchemas.parseSchema(
@@ -43,9 +43,9 @@ class OrderedChunkMergeTest {
             for (int runCount : new int[] {1, 2, 12, 1, 5}) {
                 for (int run = 0; run < runCount; run++) {
                     List<String> changes = generateRun(runCount == 1 ? '+' : "++~-".charAt(random.nextInt(4)));
-                    for (int start = 0; start < changes.size(); start += 1100) {
-                        chunks.addAll(
-                                office.encodeChanges(changes.subList(start, Math.min(changes.size(), start + 1100))));
+                    for (int start = 0; start < changes.size(); start += chunkRowCount) {
+                        chunks.addAll(office.encodeChanges(
+                                changes.subList(start, Math.min(changes.size(), start + chunkRowCount))));
                     }
                 }
 
@@ -65,7 +65,7 @@ class OrderedChunkMergeTest {
     private List<String> generateRun(char operation) {
         List<String> changes = new ArrayList<>();
         int key = MIN_KEY + random.nextInt(3000);
-        for (int remaining = 1 + random.nextInt(4000); remaining > 0; remaining--) {
+        for (int remaining = random.nextInt(800, 4000); remaining > 0; remaining--) {
             key += 1 + random.nextInt(3);
             if (operation == '-') {
                 expectedRows.remove(key);
