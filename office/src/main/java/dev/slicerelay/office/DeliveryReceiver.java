@@ -32,7 +32,7 @@ final class DeliveryReceiver {
     /** From this size on, a catch-up on a slow link must be applied while it arrives to end within 30 s. */
     private static final int MIN_BLOCKING_STREAM_ROW_COUNT = 1_000_000;
 
-    private static final int MIN_QUEUED_ROW_COUNT = 20_000;
+    static final int MIN_QUEUED_ROW_COUNT = 20_000;
 
     private final OfficeDatabase database;
     private final Spool spool;
@@ -147,7 +147,7 @@ final class DeliveryReceiver {
                         || (!hasCommittedOnConnection && begin.expectedRowCount() >= MIN_BLOCKING_STREAM_ROW_COUNT));
     }
 
-    /** A delivery that mostly deletes is the shorter job, and revokes rows, so it takes a turn only if one is free. */
+    /** A delivery that mostly deletes is the shorter job, and revokes rows, so it has priority. */
     private Runnable wrapInTurn(long rowCount, BooleanSupplier isCancelled, Runnable delivery) {
         MachineQueue queue = environment.queue();
         Schema stored = database.getSchema();
@@ -161,7 +161,7 @@ final class DeliveryReceiver {
             return () -> queue.runInLockingTurn(isCancelled, delivery);
         }
         boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
-        return () -> queue.runInTurn(() -> mostlyDeletes || isCancelled.getAsBoolean(), delivery);
+        return mostlyDeletes ? () -> queue.runWithPriority(delivery) : () -> queue.runInTurn(isCancelled, delivery);
     }
 
     AppliedDelivery commitDelivery(Position to) {

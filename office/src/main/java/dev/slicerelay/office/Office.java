@@ -190,6 +190,8 @@ public final class Office implements AutoCloseable {
          * The relay then merges more horizons into the next delivery, which costs less CPU for each row.
          */
         private static final Duration CONTENDED_INTERVAL = Duration.ofMillis(550);
+        /** After a large delivery, an office waits up to this many intervals for the machine's others, whose rows are older. */
+        private static final int MAX_YIELD_INTERVAL_COUNT = 4;
 
         @Override
         public void onApplied(AppliedDelivery delivery) {
@@ -207,6 +209,11 @@ public final class Office implements AutoCloseable {
                 Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
                         .abs();
                 LockSupport.parkNanos(CONTENDED_INTERVAL.minus(elapsed).toNanos());
+            }
+            int intervalCount =
+                    delivery.rowCount() >= DeliveryReceiver.MIN_QUEUED_ROW_COUNT ? MAX_YIELD_INTERVAL_COUNT : 0;
+            for (; intervalCount > 0 && queue.wasContendedWithin(2 * CONTENDED_INTERVAL.toMillis()); intervalCount--) {
+                LockSupport.parkNanos(CONTENDED_INTERVAL.toNanos());
             }
         }
 

@@ -92,6 +92,11 @@ public final class MachineQueue {
         runInTurn(turnCount, isCancelled, action);
     }
 
+    /** Runs {@code action} at once. It occupies two turns if they are free, so that fewer others compete with it. */
+    public void runWithPriority(Runnable action) {
+        runInTurn(() -> true, () -> runInTurn(() -> true, action));
+    }
+
     /** As {@link #runInTurn}, for an {@code action} that holds the write lock throughout. It can take only half of the turns. */
     public void runInLockingTurn(BooleanSupplier isCancelled, Runnable action) {
         runInTurn(Math.ceilDiv(turnCount, 2), isCancelled, action);

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.sqlite;
 
 import java.io.IOException;
 import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +25,13 @@ final class CheckpointLock {
         this.files = files;
     }
 
-    /** Does nothing while another process is checkpointing. */
+    /** Does nothing while another process is checkpointing, or the {@link WriteLock} has the lock. */
     synchronized void tryAcquireLock() {
         try {
             if (isEnabled && lock == null) {
                 lock = files.getWalIndex().tryLockCheckpoints();
             }
-        } catch (IOException e) {
+        } catch (IOException | OverlappingFileLockException e) {
             LOG.debug("Cannot take the checkpoint lock of {}", files.getPath(), e);
         }
     }

@@ -163,6 +163,7 @@ public final class SqlitePageTransaction implements PageTransaction, AutoCloseab
         if (lock.released) {
             throw new SQLException("the SQL transaction ended before its page transaction");
         }
+        log.checkpointer().reserveCheckpoint();
         // ROLLBACK would adopt the new wal-index header and keep the cached pages, which the next commit would write
         // back.
         session.executeUpdate("COMMIT");

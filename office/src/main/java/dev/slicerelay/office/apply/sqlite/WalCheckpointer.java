@@ -110,6 +110,13 @@ public final class WalCheckpointer {
         lock = new CheckpointLock(files);
     }
 
+    /** Precedes the release of the write lock after a large commit, for which an application may be waiting. */
+    void reserveCheckpoint() {
+        if (pass == null || pass.isDone()) {
+            lock.tryAcquireLock();
+        }
+    }
+
     /** Called after each commit. */
     void startPassIfDue() throws SQLException {
         boolean isLargeCommit = measureGrowth() > THRESHOLD_BYTES;
@@ -167,6 +174,7 @@ public final class WalCheckpointer {
         }
         boolean wasBlocked = pass.awaitEnd();
         pass = null;
+        lock.releaseLock();
         runOrWarn(files, () -> copyRemainder(wasBlocked));
         if (generation.sizeBytes >= generation.dueBytes || generation.isRestartOverdue()) {
             generation.passEndBytes = generation.sizeBytes;
