@@ -67,6 +67,10 @@ public final class BoundSchema {
         return hasLocalForeignKeys;
     }
 
+    public LocalCatalog getCatalog() {
+        return catalog;
+    }
+
     public Schema getSchema() {
         return schema;
     }

@@ -222,6 +222,7 @@ final class DatabaseWriter implements AutoCloseable {
                 chunks,
                 state,
                 rowCountDelta -> createNextState(work, rowCountDelta),
+                executor::findCatalog,
                 this::pollExternalWrites,
                 isFirstLoad ? () -> executor.createEmptyTables(work) : null);
         return switch (merger.mergeDelivery(request)) {

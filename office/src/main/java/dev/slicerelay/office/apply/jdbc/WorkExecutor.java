@@ -4,6 +4,7 @@ import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.migration.ReferenceChanges;
@@ -65,6 +66,12 @@ final class WorkExecutor {
     /** Returns whether the last migration could not create some index or trigger. */
     boolean hasSchemaProblems() {
         return !schemaProblems.isEmpty();
+    }
+
+    /** Returns the cached catalog if it is that of {@code version}, and otherwise null. */
+    @Nullable
+    LocalCatalog findCatalog(long version) {
+        return boundSchema != null && version == catalogVersion ? boundSchema.getCatalog() : null;
     }
 
     /** Makes the next work read the catalog and migrate. */

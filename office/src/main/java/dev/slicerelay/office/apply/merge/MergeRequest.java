@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.merge;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the local schema, which includes retired tables
  * @param nextState returns the state to commit, given the number of inserted minus deleted rows
+ * @param cachedCatalogs returns the catalog of a schema version, or null if it must be read
  * @param onLocked runs queries once the write lock is held
  * @param createSchema for a first load, creates and stores {@code schema} in the open SQL transaction; otherwise null
  */
@@ -22,5 +24,6 @@ public record MergeRequest(
         Iterable<Message.Chunk> chunks,
         StateTables.StoredState previousState,
         LongFunction<StateTables.StoredState> nextState,
+        LongFunction<@Nullable LocalCatalog> cachedCatalogs,
         SqlAction onLocked,
         @Nullable SqlAction createSchema) {}

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.merge;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.ExceptionOverlap;
 import dev.slicerelay.office.apply.rows.StateTables;
@@ -81,8 +82,9 @@ public final class PageMerger {
         long catalogVersion = dialect.readCatalogVersion();
         SchemaCreation creation =
                 request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
+        LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
         LayoutCatalog catalog = creation == null
-                ? new LayoutCatalog(dialect.getSession(), dialect.readCatalog())
+                ? new LayoutCatalog(dialect.getSession(), cached != null ? cached : dialect.readCatalog())
                 : creation.getCatalog();
         DeliveryMerge delivery = new DeliveryMerge(dialect, request.schema(), catalog, space);
         try (ExceptionOverlap exceptions = new ExceptionOverlap(request.schema(), request.pending())) {
