@@ -166,12 +166,12 @@ COMMIT""");
         try (TestFeed feed = new TestFeed(database, Duration.ofSeconds(1))) {
             feed.assertCopies("rebuild");
             Position position = feed.sink.getPosition();
-            database.execute("ALTER TABLE item DROP CONSTRAINT item_pkey; UPDATE price SET amount = 2");
+            database.execute("ALTER TABLE item SET UNLOGGED; UPDATE price SET amount = 2");
             TestFeed.waitUntil(() -> database.queryLong("SELECT count(*) FROM slicerelay.journal") == 0);
-            assertThat(feed.awaitBlockedReason()).contains("primary key");
+            assertThat(feed.awaitBlockedReason()).contains("unlogged");
             assertThat(feed.sink.getPosition()).isEqualTo(position);
 
-            database.execute("ALTER TABLE item ADD PRIMARY KEY (id)");
+            database.execute("ALTER TABLE item SET LOGGED");
             feed.assertCopies("rebuild");
             assertThat(feed.sink.getHistory().containsPosition(position)).isTrue();
         }
