@@ -46,7 +46,7 @@ public interface ChangeSink extends RowSink {
     /** Discards the preparation, if there is one. */
     void abandonPreparation();
 
-    /** Starts a batch under {@code definition}, whose table indexes later calls use. It has been prepared if it needs that. */
+    /** Starts a batch under {@code definition}, whose table indexes later calls use. Without a preparation, the commit does that work. */
     void changeDefinition(Definition definition);
 
     void commitBatch(Position position);

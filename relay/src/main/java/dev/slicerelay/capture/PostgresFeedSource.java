@@ -3,6 +3,7 @@ package dev.slicerelay.capture;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -192,18 +193,31 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         sink.beginRebuild(point.definition());
     }
 
-    /** Writes the batch that adds {@code relations} to the load at {@code start}, and returns its end. */
+    /** Writes the batch that adds {@code relations} to the load at {@code start}, and returns its end. The lock that kept them out of the load often belongs to a migration, so the batch may change the definition. */
     private FeedPoint copyOmittedRelations(ChangeSink sink, FeedPoint start, Set<LeafRelation> relations)
             throws SQLException {
         sink.finishPartialLoad(start.horizon().position());
-        try (ChangeStager stager = new ChangeStager(context, start, start.definition(), new BitSet())) {
-            stager.requireCopies(relations);
-            if (!stager.completeChanges(getConnection())) {
-                throw Retries.createConflict("the rules or the schema changed during the copy");
+        for (Definition next = readDefinitions().active();
+                sink.canPrepare(next);
+                next = readDefinitions().active()) {
+            SchemaDiff diff = SchemaDiff.between(start.definition().schema(), next.schema());
+            try (ChangeStager stager = new ChangeStager(context, start, next, new BitSet())) {
+                stager.requireCopies(relations.stream()
+                        .map(relation ->
+                                new LeafRelation(diff.getNextIndex(relation.table()), relation.rootId(), relation.id()))
+                        .filter(relation -> relation.table() != SchemaDiff.ABSENT)
+                        .toList());
+                if (stager.completeChanges(getConnection())) {
+                    if (next.id() != start.definition().id()
+                            || !next.schema().equals(start.definition().schema())) {
+                        sink.changeDefinition(next);
+                    }
+                    stager.emitChanges(sink);
+                    return stager.getEnd();
+                }
             }
-            stager.emitChanges(sink);
-            return stager.getEnd();
         }
+        throw Retries.createConflict("the offices table changed during the copy");
     }
 
     @Override

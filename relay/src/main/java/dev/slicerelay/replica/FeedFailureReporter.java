@@ -7,6 +7,7 @@ import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,16 +19,22 @@ final class FeedFailureReporter {
     private static final Logger LOG = LoggerFactory.getLogger(FeedFailureReporter.class);
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
     private static final Duration BLOCKED_DELAY = Duration.ofSeconds(1);
+    /** A series of migrations can defeat several short copies in a row, which needs no operator. */
+    private static final Duration LOST_RACE_TIMEOUT = Duration.ofSeconds(30);
+
     private static final int MAX_FAILURE_DELAY_SECONDS = 15;
 
     private final ChangeSink sink;
     private final FeedSource source;
+    private final LongSupplier nanoClock;
     private String lastFailure = "";
     private String lastBlockedReason = "";
     private int copyFailureCount;
     private long lastFailureHorizon;
+    private long firstFailureNanos;
 
-    FeedFailureReporter(ChangeSink sink, FeedSource source) {
+    FeedFailureReporter(ChangeSink sink, FeedSource source, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.sink = sink;
         this.source = source;
     }
@@ -53,7 +60,9 @@ final class FeedFailureReporter {
                                 ? ""
                                 : ": " + failure.getCause().getMessage());
         boolean repeated = message.equals(lastFailure);
-        boolean hasAdvanced = reachedHorizon != lastFailureHorizon;
+        if (!repeated || reachedHorizon != lastFailureHorizon) {
+            firstFailureNanos = nanoClock.getAsLong();
+        }
         lastFailure = message;
         lastFailureHorizon = reachedHorizon;
         if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
@@ -62,7 +71,9 @@ final class FeedFailureReporter {
             }
             return RECONNECT_DELAY;
         }
-        if ((!repeated || hasAdvanced) && failure instanceof SQLException error && Retries.isLostRace(error)) {
+        if (nanoClock.getAsLong() - firstFailureNanos < LOST_RACE_TIMEOUT.toNanos()
+                && failure instanceof SQLException error
+                && Retries.isLostRace(error)) {
             LOG.info("Retrying, because {}", message);
             return RECONNECT_DELAY;
         }

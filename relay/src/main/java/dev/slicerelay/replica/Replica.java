@@ -160,8 +160,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void changeDefinition(Definition definition) {
+        LoadedStore current = store;
+        if (current == null) {
+            // The batch completes a partial load, which has no ledger yet.
+            lockMirror().changeDefinition(definition);
+            return;
+        }
         // The membership log's recorder reads images in the layout of the mirror's definition.
-        requireNonNull(store).ledger().awaitLog();
+        current.ledger().awaitLog();
         lockMirror().changeDefinition(definition);
         switchSchema(definition.getOfficeSchema());
         // A restart from a checkpoint of the previous definition would repeat the preparation.

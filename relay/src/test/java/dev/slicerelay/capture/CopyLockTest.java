@@ -77,6 +77,19 @@ class CopyLockTest {
         }
     }
 
+    @Test
+    void loadContinuesAfterMigrationThatLockedTable() throws SQLException {
+        try (Connection migration = database.connect()) {
+            Sql.executeScript(migration, "BEGIN; ALTER TABLE first ADD amount integer DEFAULT 5");
+            try (TestFeed feed = new TestFeed(database, Duration.ofHours(1))) {
+                assertThat(feed.awaitBlockedReason()).contains("first");
+                Sql.executeScript(migration, "COMMIT");
+                feed.assertCopies("rebuild", "first");
+                assertThat(feed.getRows("first")).containsExactly("0|a|5", "1|b|5");
+            }
+        }
+    }
+
     /** Ends a job's transaction only when the feed waits for it, until the feed has the committed rows of all jobs. */
     private void awaitReloads(TestFeed feed, List<ReloadJob> jobs) {
         TestFeed.waitUntil(() -> {

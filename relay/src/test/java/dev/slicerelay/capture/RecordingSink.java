@@ -112,12 +112,13 @@ final class RecordingSink implements ChangeSink {
     public synchronized void changeDefinition(Definition next) {
         Schema oldSchema = getDefinition().schema();
         SchemaDiff diff = SchemaDiff.between(oldSchema, next.schema());
+        BitSet newTables = findNewTables(next);
         List<Map<ByteBuffer, StoredRow>> oldTables = List.copyOf(tables);
         tables.clear();
         definition = next;
         for (int table = 0; table < next.schema().tables().size(); table++) {
             tables.add(new HashMap<>());
-            if (!pendingRows.containsKey(table)) {
+            if (!newTables.get(table)) {
                 int previous = diff.getPreviousIndex(table);
                 UnaryOperator<byte[]> converter = TableDiff.between(
                                 oldSchema.getTable(previous), next.schema().getTable(table))
