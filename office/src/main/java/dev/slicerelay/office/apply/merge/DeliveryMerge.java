@@ -21,12 +21,12 @@ import dev.slicerelay.sqlitefile.RecordBatch;
 import dev.slicerelay.sqlitefile.SortSpace;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The merges of all tables that one delivery changes, the office's own included. Not thread-safe. */
@@ -39,7 +39,7 @@ final class DeliveryMerge {
     private final Map<Integer, ChunkConverter> converters = new TreeMap<>();
     private final List<TableMerge> ownTables = new ArrayList<>();
     private final RecordBatch rowBuffer = new RecordBatch();
-    private final Deque<ChunkBuffers> idleBuffers = new ConcurrentLinkedDeque<>();
+    private final Deque<ChunkBuffers> idleBuffers = new ArrayDeque<>();
     private @Nullable TableMerge savedEntries;
 
     DeliveryMerge(Dialect dialect, Schema schema, LayoutCatalog catalog, SortSpace space) {

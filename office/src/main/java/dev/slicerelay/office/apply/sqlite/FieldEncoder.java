@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one column of chunks as SQLite would store the results of {@link ValueCodec#encodeValue}. It allocates nothing for an
- * ordinary value. Thread-safe.
+ * ordinary value. Not thread-safe.
  */
 public final class FieldEncoder {
     private final SqliteValueCodec codec;

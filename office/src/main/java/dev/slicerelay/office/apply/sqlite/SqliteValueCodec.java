@@ -31,9 +31,7 @@ final class SqliteValueCodec extends ValueCodec {
             .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
             .toArray();
 
-    private static final ThreadLocal<SqliteTemporalText> TEMPORAL_TEXT =
-            ThreadLocal.withInitial(SqliteTemporalText::new);
-
+    private final SqliteTemporalText temporalText = new SqliteTemporalText();
     private final Charset encoding;
 
     /** {@code encoding} is the text encoding of the database file. */
@@ -76,7 +74,7 @@ final class SqliteValueCodec extends ValueCodec {
     }
 
     SqliteTemporalText getTemporalText() {
-        return TEMPORAL_TEXT.get();
+        return temporalText;
     }
 
     @Override
@@ -93,7 +91,7 @@ final class SqliteValueCodec extends ValueCodec {
         return switch (column.kind()) {
             case INTEGER, BOOLEAN -> value;
             case REAL, DOUBLE, DECIMAL -> encodeDouble(convertNumber(column, value));
-            default -> new String(getTemporalText().formatValue(column, value), StandardCharsets.ISO_8859_1);
+            default -> new String(temporalText.formatValue(column, value), StandardCharsets.ISO_8859_1);
         };
     }
 
