@@ -7,8 +7,11 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.PartialChunk;
+import dev.slicerelay.store.memory.ParallelTasks;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One delivery being sent: a cursor over a plan. One thread uses it at a time, and it outlives a broken connection.
@@ -19,6 +22,11 @@ import java.util.List;
 final class Transfer implements AutoCloseable {
     /** The id of a transfer that is small enough to resend instead of resuming. */
     static final long INLINE_ID = 0;
+
+    /** An office receives a plan of this many groups several times as fast as one thread encodes it. */
+    private static final int MIN_PARALLEL_GROUP_COUNT = 1024;
+
+    private static final int PARALLEL_CHUNK_COUNT = 4;
 
     private final Ledger ledger;
     private final ChunkEncoder encoder;
@@ -161,9 +169,42 @@ final class Transfer implements AutoCloseable {
             if (encoder.getLargeRowBytes(group, cursors.getLast().row()) > 0) {
                 break;
             }
-            chunks.add(encodeNextChunk(group));
+            if (isStale()
+                    || cursors.getLast().row() > 0
+                    || plans.getLast().getGroupCount() < MIN_PARALLEL_GROUP_COUNT
+                    || !wasLastChunkWholeGroup()) {
+                chunks.add(encodeNextChunk(group));
+            } else {
+                encodeGroupsInParallel(chunks);
+            }
         }
         return chunks;
+    }
+
+    private boolean wasLastChunkWholeGroup() {
+        return cursors.size() > 1 && cursors.get(cursors.size() - 2).row() == 0;
+    }
+
+    /** Adds the first chunk of each of the next groups, up to a group that needs more chunks or starts with a large row. */
+    private void encodeGroupsInParallel(List<Chunk> chunks) {
+        Plan plan = plans.getLast();
+        int firstGroup = cursors.getLast().group();
+        RowGroup[] groups = new RowGroup[Math.min(PARALLEL_CHUNK_COUNT, plan.getGroupCount() - firstGroup)];
+        Arrays.setAll(groups, index -> plan.readGroup(firstGroup + index));
+        @Nullable Chunk[] encoded = new Chunk[groups.length];
+        ParallelTasks.runTasks(groups.length, index -> {
+            if (encoder.getLargeRowBytes(groups[index], 0) == 0) {
+                encoded[index] = encoder.encodeGroup(groups[index], 0, omitsValues);
+            }
+        });
+        for (int index = 0; index < groups.length; index++) {
+            Chunk chunk = encoded[index];
+            if (chunk == null || cursors.getLast().row() > 0) {
+                return;
+            }
+            advanceCursor(groups[index], chunk.rowCount(), chunk);
+            chunks.add(chunk);
+        }
     }
 
     /** Encodes small rows, or else one large row. Returns no chunk if the {@link LargeRowBudget} is exhausted. */
@@ -221,6 +262,12 @@ final class Transfer implements AutoCloseable {
             chunk = encoder.encodeGroup(group, cursor.row(), omitsValues);
             rowCount = chunk.rowCount();
         }
+        advanceCursor(group, rowCount, chunk);
+        return chunk;
+    }
+
+    private void advanceCursor(RowGroup group, int rowCount, Chunk chunk) {
+        Cursor cursor = cursors.getLast();
         boolean groupSent = cursor.row() + rowCount == group.rowCount();
         cursors.add(new Cursor(
                 cursor.plan(),
@@ -228,7 +275,6 @@ final class Transfer implements AutoCloseable {
                 groupSent ? 0 : cursor.row() + rowCount,
                 cursor.sentRowCount() + rowCount,
                 cursor.sentByteCount() + chunk.payload().length));
-        return chunk;
     }
 
     private boolean isPlanSent() {

@@ -1,0 +1,97 @@
+package dev.slicerelay.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.PlanBuilder;
+import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.rules.Rule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransferTest {
+    private static final int GROUP_ROW_COUNT = 4;
+    private static final Column KEY = new Column(1, "code", ValueKind.TEXT, 0, "text", true);
+    private static final Schema SCHEMA = new Schema(
+            1, List.of(new Table(1, "public", "item", List.of(KEY), List.of(0), List.of(), List.of())), List.of());
+
+    /** A long key ends its chunk, so some of the groups that are encoded in parallel need a second one. */
+    @Test
+    void largePlanIsSentCompletelyAndInOrder(@TempDir Path directory) throws IOException {
+        List<String> keys = IntStream.range(10_000, 15_001)
+                .mapToObj(number -> number + "x".repeat(number % 401 == 0 ? DeliveryOptions.DEFAULT.chunkBytes() : 0))
+                .toList();
+        Definition definition =
+                new Definition(1, SCHEMA, 0, true, List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
+        try (Mirror mirror = Mirror.create(directory.resolve("store"), definition)) {
+            mirror.loadRows(0, List.of(encodeKey("1")));
+            mirror.commitBatch(new Position(1, 1, 1));
+            LedgerOptions options = new LedgerOptions(
+                    Duration.ofDays(1),
+                    Duration.ofDays(1),
+                    1 << 20,
+                    GROUP_ROW_COUNT,
+                    1000,
+                    0,
+                    1 << 30,
+                    Runnable::run,
+                    new SplittableRandom(1),
+                    () -> 0);
+            Ledger ledger = new Ledger(
+                    mirror, 1, mirror.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+            try (SliceView view = ledger.openView("1");
+                    PlanBuilder builder = ledger.createPlanBuilder()) {
+                keys.forEach(key -> builder.deleteKey(0, encodeKey(key)));
+                ChunkEncoder encoder = new ChunkEncoder(ledger, DeliveryOptions.DEFAULT, new LargeRowBudget(1 << 30));
+                try (Transfer transfer = new Transfer(
+                        ledger,
+                        encoder,
+                        "1",
+                        mirror.getPosition(),
+                        1,
+                        SessionStatus.Phase.RECONCILING,
+                        builder.buildPlan(view))) {
+                    assertThat(receiveKeys(transfer)).isEqualTo(keys);
+                }
+            }
+        }
+    }
+
+    private static List<String> receiveKeys(Transfer transfer) {
+        List<String> keys = new ArrayList<>();
+        while (!transfer.isComplete()) {
+            for (Chunk chunk : transfer.encodeChunks(100)) {
+                RowBlock rows = ChunkCodec.decodeChunk(SCHEMA, chunk);
+                IntStream.range(0, rows.getRowCount())
+                        .forEach(row -> keys.add(rows.moveTo(row).getString(0)));
+            }
+        }
+        return keys;
+    }
+
+    private static byte[] encodeKey(String key) {
+        RowWriter row = new RowWriter(1);
+        row.addString(key);
+        return row.finishRow();
+    }
+}
