@@ -161,7 +161,9 @@ final class DeliveryReceiver {
             return () -> queue.runInLockingTurn(isCancelled, delivery);
         }
         boolean mostlyDeletes = spool.getDeletedRowCount() > spool.getRowCount() / 2;
-        return mostlyDeletes ? () -> queue.runWithPriority(delivery) : () -> queue.runInTurn(isCancelled, delivery);
+        return mostlyDeletes
+                ? () -> queue.runWithPriority(isCancelled, delivery)
+                : () -> queue.runInTurn(isCancelled, delivery);
     }
 
     AppliedDelivery commitDelivery(Position to) {

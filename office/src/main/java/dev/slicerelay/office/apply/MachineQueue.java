@@ -92,9 +92,10 @@ public final class MachineQueue {
         runInTurn(turnCount, isCancelled, action);
     }
 
-    /** Runs {@code action} at once. It occupies two turns if they are free, so that fewer others compete with it. */
-    public void runWithPriority(Runnable action) {
-        runInTurn(() -> true, () -> runInTurn(() -> true, action));
+    /** Waits only for other actions with priority. It occupies two ordinary turns if they are free, so that fewer others compete. */
+    public void runWithPriority(BooleanSupplier isCancelled, Runnable action) {
+        new MachineQueue(Path.of(file + ".priority"), turnCount, timeout)
+                .runInTurn(isCancelled, () -> runInTurn(() -> true, () -> runInTurn(() -> true, action)));
     }
 
     /** As {@link #runInTurn}, for an {@code action} that holds the write lock throughout. It can take only half of the turns. */

@@ -44,6 +44,20 @@ class MachineQueueTest {
     }
 
     @Test
+    void deliveryWithPriorityWaitsOnlyForItsOwnKind() {
+        queue.runInTurn(
+                () -> false,
+                () -> queue.runWithPriority(() -> false, () -> {
+                    Thread.ofPlatform()
+                            .daemon()
+                            .start(() -> queue.runWithPriority(() -> false, () -> admission.complete(true)));
+                    assertThat(admission).failsWithin(Duration.ofMillis(200));
+                }));
+
+        assertThat(admission).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
     void cancellationEndsTheWait() {
         queue.runInTurn(() -> false, () -> {
             startWaiter(queue);
