@@ -6,6 +6,7 @@ import dev.slicerelay.capture.History;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
+import dev.slicerelay.closure.RowKey;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
@@ -48,8 +49,19 @@ final class ModelSource {
         baseSchema = base.schema();
         catalog = ModelCatalog.fromBase(environment.random, base);
         database = new RandomDatabase(environment.random, base, maxOffices, maxRows, environment.shouldInjectFault(35));
+        if (environment.shouldInjectFault(30)) {
+            deleteOffices();
+        }
         startEpoch();
         appendHorizon();
+    }
+
+    /** Deletes half of the offices before any relay has seen them, so that their creation needs a new slot. */
+    private void deleteOffices() {
+        Map<RowKey, byte[]> rows = database.copyRows();
+        rows.keySet().removeIf(key -> key.table() == 0 && environment.random.nextBoolean());
+        database.restoreRows(rows);
+        database.runTransaction(0);
     }
 
     SourceState getHead() {
