@@ -3,6 +3,8 @@
 Faults on real processes cost seconds each and cannot be replayed. The rare orderings, such as a link that breaks between
 an audit and its repair, need hundreds of thousands of tries.
 
+This entry describes the first version. It has since been [changed to run the production feed and apply](simulation-production-code.md).
+
 ## Design
 
 `SimulationTest`, in the relay's tests, runs the production store, closure, ledger, sessions and codecs of one to three

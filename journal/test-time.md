@@ -30,5 +30,7 @@ One run each, on a busy machine.
 | The archive with `AOTClassLinking` | 28.6 and 24.1 with those thresholds. An office did not start with its own heap size. | No |
 | No bytecode verification; less inlining in C1 | No change in a short command | No |
 
+The relay's tests also waited for the office's, 3 minutes, only because the simulation needs both. It now has its own module.
+
 The class lists showed that each relay loaded 612 classes of Bouncy Castle, from a signed JAR. Netty's `SslContextBuilder`
 initializes that provider whenever it is on the class path. `TlsContexts` now builds the JDK's context itself.
