@@ -84,6 +84,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Appending to SQLite's WAL from Java, and checkpointing it](wal-append.md)
 - [Protecting an office's database, and testing its durability](office-files.md)
 - [The deterministic simulation](simulation.md)
+- [The simulation runs the production feed and apply](simulation-production-code.md)
 - [How the fault test knows the right answer](fault-test.md)
 - [Soaks](soak.md)
 - [Independent audit of the promises](promise-audit.md)

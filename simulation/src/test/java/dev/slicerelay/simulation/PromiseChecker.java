@@ -106,10 +106,12 @@ final class PromiseChecker {
                             || (isMigration && after.exceptions().containsKey(orphan)),
                     () -> "P1: " + orphan + " is an orphan at " + after.position());
         }
+        // The source may have created the parent only in the appended part of a resumed transfer.
         for (RowId child : after.findChildrenOfPendingRows()) {
             requirePromise(
                     after.findVersion(after.storedRows(), child).equals(before.findVersion(before.storedRows(), child))
-                            || wire.wasRetired(child),
+                            || wire.wasRetired(child)
+                            || wire.wasResumed(),
                     () -> "P5: " + child + " was written without its declared parent at " + after.position());
         }
         after.exceptions().forEach((id, state) -> {

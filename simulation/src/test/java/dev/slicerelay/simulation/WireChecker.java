@@ -24,7 +24,8 @@ final class WireChecker {
     private final Set<RowId> retiredRows = new HashSet<>();
 
     private int connectionStateIndex;
-    private boolean isResumable;
+    private long transferId;
+    private boolean wasResumed;
     private Schema connectionSchema = OfficeState.EMPTY.schema();
 
     WireChecker(Environment environment, ModelSource source, String officeId) {
@@ -54,7 +55,12 @@ final class WireChecker {
 
     /** Returns whether the last delivery that began can continue on another connection. */
     boolean isResumable() {
-        return isResumable;
+        return transferId != 0;
+    }
+
+    /** Returns whether the last delivery has continued an earlier one, and so may have later changes appended. */
+    boolean wasResumed() {
+        return wasResumed;
     }
 
     void checkMessage(OfficeState state, Message message) {
@@ -66,7 +72,8 @@ final class WireChecker {
                 environment.recordCoverage(CoveragePoint.SCHEMA_CHANGE_WITHIN_SESSION);
             }
             case Message.Begin begin -> {
-                isResumable = begin.transferId() != 0;
+                wasResumed = isResumable() && begin.transferId() == transferId;
+                transferId = begin.transferId();
                 environment.recordCoverageIf(begin.firstChunkIndex() > 0, CoveragePoint.RESUMED_TRANSFER);
             }
             case Message.Chunk chunk ->
