@@ -88,6 +88,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [How the fault test knows the right answer](fault-test.md)
 - [Soaks](soak.md)
 - [Independent audit of the promises](promise-audit.md)
+- [Schema changes within a session, and their cost at an office](schema-in-session.md)
 - [Refusals inside a migration](migration-refusals.md)
 - [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Pauses, removal limits and the dry run](operator-controls.md)
