@@ -41,3 +41,28 @@ one index key, so each connection must visit all of them and filter:
 The better filter would save 0.5 of the 2.2 s for twice the source's CPU, and needs a lock against a rewrite of the journal between
 the scans. It was not adopted. Four times needs that, a store that writes one table on several threads, and deliveries that
 continue during the read.
+
+## Ranges of pages, and parallel comparison
+
+Filtering the index scan was the wrong way to divide the read. A scan of a range of tuple ids visits each record once. A sample of at most
+256 tuples finds a batch that fills a tenth of the journal, and `ACCESS SHARE` locks keep the records from moving meanwhile.
+
+Three updates of 3 million rows of eight columns, with the source, the relay and one uninvolved office on one 8-core machine. Seconds
+from the commit until that office has its own row of the transaction. The last build ran on a second machine of the same type.
+
+| Build | First update of the process | Second | Third |
+|---|---|---|---|
+| `0a2237c` | 10.8 | 8.4 | 9.8 |
+| Ranges of pages on eight connections (1c219fff) | 8.3 | 4.5 | 4.8 |
+| Writes compared on all processors, and not linked again if no column of the graph changed (5dc95e70) | 5.3 | 4.0 | 3.8 |
+
+That is 2.4 times faster, and the target was 4. The two new builds ran under the profiler.
+
+| Warm stage | Seconds | Limit |
+|---|---|---|
+| Read, parse and spill | 1.3 | All cores, shared with PostgreSQL. Both images of each record are parsed. |
+| Reduce and store | 2.2 | Reducing hashes every image and key, about 1 µs a row. One thread appends the images. |
+| Link and change set | 0.3 | |
+
+**Wrong guess:** that the parallel comparison would save 1.7 s. It saved 0.8; the reduction competes for the same cores.
+Not built: spilling an update as one record with its key, so that a key with a single record needs no hashing and no old image.

@@ -19,3 +19,16 @@ of the archive.
 Not adopted. The class list needs a training run against a live source and relay, and the archive is valid only for one
 JDK build and the jars' modification times, so every installation would have to generate it in a writable directory.
 An installation can still pass its own through `SLICERELAY_JAVA_OPTS`.
+
+## With the page merge, start-up is half of the fleet's first load
+
+An office machine spends its first 68 s starting 187 JVMs. One office with 16,000 rows in 66 tables, on an otherwise quiet machine:
+
+| CPU milliseconds until the first commit | Empty file | Restart | Of the first, in the C1 compiler |
+|---|---|---|---|
+| Default | 2,270–2,330 | 1,680 | 840–880 |
+| `CompileThresholdScaling=1` | 2,170–2,420 | 1,690 | 640–710 |
+| Application archive | 1,910–2,170 | 1,210 | 760–860 |
+| The same with `AOTClassLinking` | 1,860–1,980 | 1,170 | 760–790 |
+
+The best archive saves a sixth of a first start, so a tenth of that load. Still not adopted.

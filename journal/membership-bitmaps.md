@@ -79,3 +79,17 @@ was tested for correctness, and not timed on a slow disk.
 
 `explain` scans 16,384 rows under each lock, and then repeats its search with the children that it found, checking each. The
 first version scanned once for each row of a cycle, which took minutes on a long chain. A cycle now gets one scan for all its rows.
+
+## An undone move within the batch window
+
+On `fleet`, the 200 offices of `undone-move` cost the relays 28 s of CPU, although the log needs 2. They returned within 45 s, so the
+two batches were still in memory, and each office merged them row by row: 0.15 s. A sample of 16 rows now detects that large batches
+overlap, and such an office takes the log instead (`BatchOverlap`). The relays then used 13.6 s in the 11 s until the last office was current,
+which includes 200 TLS handshakes and serving the other 1,300 offices. The bystander's 10.9 s are the start of 25 JVMs on each
+machine, at 1.7 CPU-seconds each and more when they compete; that share was not measured apart.
+
+## A faster scan for long absences: no gain
+
+With 40 million rows and no unchanged block, a catch-up costs 260 to 320 ms, of which 55% tests office sets. A loop that handles the sets
+of single offices without a call took 273 and 282 ms, so 5dc95e70's `selectIndexes` gained nothing that these runs could show. One scan for all
+waiting offices remains the way to shorten a mass return, and is not built.

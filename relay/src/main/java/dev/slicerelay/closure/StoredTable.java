@@ -14,6 +14,7 @@ import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
+import dev.slicerelay.store.sets.OfficeSets;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -293,9 +294,23 @@ final class StoredTable {
     /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
     private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
         sliceSets.copyInts(firstRow, rowCount, sets);
-        int memberCount = storage.getSets().selectIndexes(sets, rowCount, slot);
-        for (int member = 0; member < memberCount; member++) {
-            consumer.accept(firstRow + sets[member], index.getAddress(firstRow + sets[member]));
+        OfficeSets officeSets = storage.getSets();
+        int lastSet = OfficeSets.EMPTY;
+        int containsSlot = 0;
+        int memberCount = 0;
+        for (int offset = 0; offset < rowCount; offset++) {
+            if (sets[offset] != lastSet) {
+                lastSet = sets[offset];
+                containsSlot = officeSets.containsOffice(lastSet, slot) ? 1 : 0;
+            }
+            sets[offset] = containsSlot;
+            memberCount += containsSlot;
+        }
+        for (int offset = 0; memberCount > 0; offset++) {
+            if (sets[offset] != 0) {
+                memberCount--;
+                consumer.accept(firstRow + offset, index.getAddress(firstRow + offset));
+            }
         }
     }
 }

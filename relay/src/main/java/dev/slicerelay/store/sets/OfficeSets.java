@@ -13,9 +13,6 @@ public interface OfficeSets {
 
     boolean containsOffice(int set, int slot);
 
-    /** Overwrites the start of {@code sets} with the indexes, below {@code count}, of those that contain the slot. Returns their number. */
-    int selectIndexes(int[] sets, int count, int slot);
-
     /** Ends a chain of set ids at the members of those sets. */
     void prefetchSets(Prefetcher sets);
 

@@ -87,29 +87,6 @@ public final class SetStore implements OfficeSets {
         return false;
     }
 
-    /** Rows of other single offices are the most common, and take no branch that depends on the office. */
-    @Override
-    public int selectIndexes(int[] sets, int count, int slot) {
-        int singleton = getSingleton(slot);
-        int lastStoredSet = EMPTY;
-        int containsSlot = 0;
-        int selectedCount = 0;
-        for (int index = 0; index < count && slot >= 0; index++) {
-            int set = sets[index];
-            if (set >= FIRST_STORED_SET) {
-                if (set != lastStoredSet) {
-                    lastStoredSet = set;
-                    containsSlot = containsOffice(set, slot) ? 1 : 0;
-                }
-                sets[selectedCount] = index;
-                selectedCount += containsSlot;
-            } else if (set == singleton || set == ALL) {
-                sets[selectedCount++] = index;
-            }
-        }
-        return selectedCount;
-    }
-
     @Override
     public void copyWords(int set, long[] words) {
         Arrays.fill(words, set == ALL ? -1L : 0);
