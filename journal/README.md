@@ -99,6 +99,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Audit of assumptions](audit-of-assumptions.md)
 - [Audit of the manual's caveats](manual-audit.md)
 - [Design review](design-review.md)
+- [Pending definitions](pending-definitions.md)
 - [The test suite's CPU time](test-time.md)
 - [Enums and extension types at PostgreSQL offices](office-types.md)
 - [When an office was last current](freshness.md)
