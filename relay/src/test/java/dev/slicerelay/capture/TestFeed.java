@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.replica.FeedThread;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Source;
@@ -130,10 +132,29 @@ final class TestFeed implements AutoCloseable {
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyOut("COPY (SELECT " + columns + " FROM " + name + ") TO STDOUT", output);
-            return output.toString().replace('\t', '|').lines().sorted().toList();
+            return output.toString()
+                    .lines()
+                    .map(line -> formatLine(table, line))
+                    .sorted()
+                    .toList();
         } catch (SQLException | IOException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    /** A subnormal real has several short forms, such as 6e-45 and 5.6e-45, so it gets that of the sink. */
+    private static String formatLine(Table table, String copyLine) {
+        String[] fields = copyLine.split("\t", -1);
+        for (int index = 0; index < fields.length; index++) {
+            Column column = table.columns().get(index);
+            if (column.kind() == ValueKind.REAL && fields[index].matches(".*e-4\\d")) {
+                fields[index] = Float.valueOf(fields[index])
+                        .toString()
+                        .replace(".0E", "E")
+                        .replace('E', 'e');
+            }
+        }
+        return String.join("|", fields);
     }
 
     List<String> getRows(String table) {
