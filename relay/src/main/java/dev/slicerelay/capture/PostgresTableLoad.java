@@ -78,8 +78,8 @@ final class PostgresTableLoad implements TableLoad {
     }
 
     @Override
-    public long getHorizon() {
-        return changes.getEnd().horizon().getNumber();
+    public Position getPosition() {
+        return changes.getEnd().horizon().position();
     }
 
     @Override

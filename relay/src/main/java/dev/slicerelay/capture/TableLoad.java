@@ -7,10 +7,10 @@ import java.util.BitSet;
 
 /** A copy of some tables, and their later changes, staged outside the store. One thread at a time may use it. */
 public interface TableLoad extends AutoCloseable {
-    /** Returns the horizon of the copy, or that of the last {@link #readChanges}. */
-    long getHorizon();
+    /** Returns the position of the copy, or that of the last {@link #readChanges}. */
+    Position getPosition();
 
-    /** Returns the tables that the copy and the staged changes bring to {@link #getHorizon}. */
+    /** Returns the tables that the copy and the staged changes bring to {@link #getPosition}. */
     BitSet getCurrentTables();
 
     /** Passes the next block of copied rows to {@link ChangeSink#loadPendingRows}. Returns its row count, or 0 at the end. */

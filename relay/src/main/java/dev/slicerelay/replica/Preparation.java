@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.FeedSource;
+import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.TableLoad;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Position;
@@ -131,12 +132,16 @@ final class Preparation implements AutoCloseable {
 
     long getMinActivationHorizon() {
         TableLoad current = load;
-        return current == null ? 0 : current.getHorizon();
+        return current == null ? 0 : current.getPosition().horizon();
     }
 
     void readLastChanges(Position activation) throws SQLException, IOException {
         if (lacksChanges(activation)) {
             requireNonNull(load).readChanges(activation);
+        }
+        if (!getCurrentTables().isEmpty() && !requireNonNull(load).getPosition().equals(activation)) {
+            // The source was restored to a horizon between the sink's and the copy's.
+            throw new JournalGapException(requireNonNull(load).getPosition());
         }
     }
 
