@@ -266,8 +266,8 @@ final class ModelFeedSource implements FeedSource {
         }
 
         @Override
-        public long getHorizon() {
-            return staged.position.horizon();
+        public Position getPosition() {
+            return staged.position;
         }
 
         @Override

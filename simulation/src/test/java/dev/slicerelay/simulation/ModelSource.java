@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /** A random database with a catalog, a sequence of horizons, a journal and a history of epochs. */
@@ -37,6 +40,7 @@ final class ModelSource {
     /** For each relay that is not prepared, the time of its last report. */
     private final Map<String, Long> preparingRelays = new HashMap<>();
 
+    private final NavigableSet<Long> acceptanceMicros = new TreeSet<>(Set.of(0L));
     private ModelCatalog catalog;
     private History history = new History(Map.of(), 0);
     private long epoch;
@@ -204,11 +208,14 @@ final class ModelSource {
         catalog = getHead().catalog;
         database.restoreRows(getHead().baseRows);
         prunedHorizon = Math.min(prunedHorizon, keptCount);
+        acceptanceMicros.tailSet(getHead().position.createdMicros()).clear();
+        history = new History(history.lastHorizons(), acceptanceMicros.last());
         startEpoch();
         commitTransaction(1);
     }
 
     void acceptHistory() {
+        acceptanceMicros.add(getMicros());
         history = new History(history.lastHorizons(), getMicros());
     }
 

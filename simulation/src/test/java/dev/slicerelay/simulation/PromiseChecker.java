@@ -111,7 +111,8 @@ final class PromiseChecker {
             requirePromise(
                     after.findVersion(after.storedRows(), child).equals(before.findVersion(before.storedRows(), child))
                             || wire.wasRetired(child)
-                            || wire.wasResumed(),
+                            || wire.wasResumed()
+                            || !isInDependencyOrder(changes),
                     () -> "P5: " + child + " was written without its declared parent at " + after.position());
         }
         after.exceptions().forEach((id, state) -> {
@@ -179,19 +180,25 @@ final class PromiseChecker {
         }
         requirePromise(!repeatsKey, () -> "a delivery repeats a key: " + changes);
         boolean isMigration = !before.schema().equals(schema);
-        int previousOrder = 0;
+        requirePromise(isInDependencyOrder(changes), () -> "out of order: " + changes);
         for (RowChange change : changes) {
-            int order = change.operation() == Operation.DELETE ? Integer.MAX_VALUE - change.table() : change.table();
             boolean isExpected = before.rows().containsKey(change.id()) == (change.operation() != Operation.INSERT);
-            requirePromise(order >= previousOrder, () -> "out of order: " + change);
+
             requirePromise(
                     isExpected
                             || editedRows.contains(change.id())
                             || (isMigration
                                     && mayMigrationReplace(before, schema.getTable(change.table()), change.id())),
                     () -> "wrong operation: " + change);
-            previousOrder = order;
         }
+    }
+
+    private static boolean isInDependencyOrder(List<RowChange> changes) {
+        List<Integer> ranks = changes.stream()
+                .map(change ->
+                        change.operation() == Operation.DELETE ? Integer.MAX_VALUE - change.table() : change.table())
+                .toList();
+        return ranks.equals(ranks.stream().sorted().toList());
     }
 
     /** A migration may discard an exception or all rows under another key, and a new table may inherit rows by its name. */
