@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
+import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.rules.SourceTable.Reference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +105,12 @@ record Bindings(
         references.forEach(key ->
                 columnIds.computeIfAbsent(key.childId(), _ -> new HashSet<>()).addAll(key.childColumnIds()));
         return columnIds;
+    }
+
+    /** Returns whether the table with {@code tableId} was captured with a key of its own. */
+    boolean hasSourceKey(long tableId) {
+        List<Integer> columnIds = keys.get(tableId);
+        return columnIds != null && !columnIds.contains(SyntheticKey.COLUMN.id());
     }
 
     String formatJson() {

@@ -104,6 +104,9 @@ public final class RulesCompiler {
                 validator,
                 current.moneyFractionDigits());
         refusals.runStep(() -> exclusions.requireRenamedColumnsExcluded(table -> builder.getTableIndex(table) >= 0));
+        if (followsBindings) {
+            builder.getTableIds().stream().filter(previous::hasSourceKey).forEach(validator::requireKey);
+        }
         officeId = offices.flatMap(table -> refusals.tryStep(() -> new TableColumn(
                         table,
                         validator.getOfficeIdColumn(

@@ -69,6 +69,18 @@ final class TableValidator {
         return table.references().stream().map(Reference::parentId).toList();
     }
 
+    /** Refuses a validated table that has lost its key, which a migration may be about to replace. */
+    void requireKey(long tableId) {
+        SourceTable table = catalog.getTable(tableId);
+        if (table.getCandidateKeys().isEmpty() && table.refusal() == null) {
+            refusals.addError(
+                    requireNonNull(origins.get(tableId))
+                            .createError(
+                                    table,
+                                    "no longer has a primary key or a NOT NULL unique key; add one, or run init to replicate the table without a key"));
+        }
+    }
+
     SourceColumn getOfficeIdColumn(SourceTable offices, int line) {
         Origin origin = new Origin(line, "");
         requireCapturable(offices, origin);

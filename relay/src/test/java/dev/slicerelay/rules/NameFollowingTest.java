@@ -173,6 +173,20 @@ final class NameFollowingTest {
     }
 
     @Test
+    void pausesUntilDroppedKeyIsReplacedOrInitConfirms() throws SQLException {
+        String dropKey = "ALTER TABLE price DROP CONSTRAINT price_pkey";
+        assertThatThrownBy(() -> applyMigration(dropKey))
+                .hasMessageContainingAll("table price no longer has a primary key", "run init");
+        applyMigration("ALTER TABLE price ADD PRIMARY KEY (id, branch_id)");
+        assertThat(getTable("price").keyColumns()).containsExactly(0, 1);
+
+        fixture.executeScript(dropKey);
+        runInit(RULES);
+        applyMigration("ALTER TABLE price ADD note text");
+        assertThat(getColumnNames("price")).endsWith("note", "_slicerelay_key");
+    }
+
+    @Test
     void initConfirmsSwapWithoutFollowedKey() throws SQLException {
         long originalId = getTable("price").id();
         fixture.executeScript("ALTER TABLE price RENAME TO old; CREATE TABLE price (LIKE old INCLUDING ALL)");

@@ -19,6 +19,7 @@ class KeylessTableTest {
             rules:
               - {table: stock, office_column: branch_id}
             """;
+    private static final String VISIT_RULE = "  - {table: visit, all_offices: true}";
     private static final String STOCK_TABLE =
             "CREATE TABLE stock (branch_id integer, product_id integer, quantity numeric, note text)";
 
@@ -51,7 +52,7 @@ class KeylessTableTest {
                         .requireSuccess())
                 .contains("stock (1, 2, 1.0, NULL) is selected");
 
-        fixture.installRules(RULES + "  - {table: visit, all_offices: true}");
+        fixture.installRules(RULES + VISIT_RULE);
         applyChanges(
                 "DELETE FROM stock WHERE ctid < '(0,38)'; UPDATE stock SET quantity = 1.00, branch_id = 2 WHERE ctid < '(0,60)'",
                 "INSERT INTO stock TABLE stock; UPDATE visit SET day = day + 1 WHERE ctid < '(0,4)'",
@@ -69,7 +70,11 @@ class KeylessTableTest {
         Stream.of(sqlite, postgres)
                 .forEach(
                         office -> office.execute("ALTER TABLE stock ADD remark integer; UPDATE stock SET remark = id"));
-        applyChanges("ALTER TABLE stock DROP CONSTRAINT stock_pkey", "ALTER TABLE stock ADD PRIMARY KEY (id)");
+        fixture.allowWarning("no longer has a primary key");
+        fixture.commitSql("ALTER TABLE stock DROP CONSTRAINT stock_pkey");
+        fixture.installRules(RULES + VISIT_RULE);
+        fixture.awaitExactSlices();
+        applyChanges("ALTER TABLE stock ADD PRIMARY KEY (id)");
         for (Database office : List.of(sqlite, postgres)) {
             assertThat(office.queryLong("SELECT count(*) FROM stock WHERE remark IS DISTINCT FROM id"))
                     .isZero();
