@@ -25,6 +25,7 @@ public final class Scenarios implements Iterable<String> {
             Map.entry("customers", LoadScenarios::runCustomerMove),
             Map.entry("hot-product", LoadScenarios::runHotProduct),
             Map.entry("schema-changes", SchemaChangeScenario::runChanges),
+            Map.entry("time-window", TimeWindowScenario::runExpiries),
             Map.entry("relay-kill", FailoverScenarios::runKill),
             Map.entry("relay-pause", FailoverScenarios::runPause),
             Map.entry("relay-cut", FailoverScenarios::runCut),
