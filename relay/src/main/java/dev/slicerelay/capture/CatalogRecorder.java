@@ -144,6 +144,7 @@ final class CatalogRecorder {
                 compilation.definition().id(),
                 TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous),
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
+                pending == null ? PauseStore.readPolicy(snapshot) : pending.policy(),
                 pending);
     }
 }

@@ -18,18 +18,21 @@ import org.jspecify.annotations.Nullable;
  * What the catalog says about the captured tables during a run of horizons. Stored in the source as JSON.
  *
  * @param tables in the order of the definition's schema
+ * @param policy the policy in the snapshots of these horizons
  * @param pending the same facts for the pending definition
  */
 record CatalogState(
         long definitionId,
         List<TableFingerprint> tables,
         List<String> tablesAwaitingInit,
+        DeliveryPolicy policy,
         @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     CatalogState {
         // Absent from the states of source schema 3.
         tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
+        policy = requireNonNullElse(policy, DeliveryPolicy.UNRESTRICTED);
     }
 
     /** Reads the state with the id {@code firstHorizon}, unless it has been pruned. */

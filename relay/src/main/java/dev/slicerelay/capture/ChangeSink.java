@@ -62,7 +62,7 @@ public interface ChangeSink extends RowSink {
      */
     void confirmCurrent(long asOfNanos, History history);
 
-    /** Announces the policy, before any batch with a later commit and before the first {@link #confirmCurrent}. */
+    /** Announces a policy. A pause precedes any batch with a later commit, and the first {@link #confirmCurrent}. */
     default void applyPolicy(DeliveryPolicy policy) {}
 
     /** States why the feed cannot advance and what an operator must do. It holds until {@link #confirmCurrent}. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -31,6 +32,15 @@ public record DeliveryPolicy(
                     ? "paused until 'slicerelay resume'"
                     : removal + "; 'slicerelay resume' permits it";
         }
+    }
+
+    /** Returns this policy, with the offices that {@code other} pauses paused too. */
+    public DeliveryPolicy withPausesOf(DeliveryPolicy other) {
+        Map<String, OfficePause> pauses = new HashMap<>(offices);
+        pauses.putAll(other.offices);
+        pauses.replaceAll(
+                (officeId, _) -> other.getPause(officeId).paused() ? other.getPause(officeId) : getPause(officeId));
+        return new DeliveryPolicy(allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents);
     }
 
     public OfficePause getPause(String officeId) {

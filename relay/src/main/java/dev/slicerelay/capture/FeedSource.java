@@ -32,9 +32,6 @@ public interface FeedSource {
 
     History readHistory() throws SQLException;
 
-    /** Returns the current policy. Each change of it starts a new catalog state; see {@link PauseStore}. */
-    DeliveryPolicy readPolicy() throws SQLException;
-
     /** Returns a reader at {@code position}, if the journal continues from there and {@code definition} is active there. */
     Optional<SourceReader> resumeReader(Position position, Definition definition) throws SQLException;
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Reads and changes the {@link DeliveryPolicy} in the source.
  *
  * <p>Each change alters the catalog's checksum, so every horizon that includes a later commit has a new {@link CatalogState}.
- * A relay reads the policy before it applies the first horizon of a state. No relay can therefore deliver a commit that
- * follows a pause, and the command need not reach any relay.
+ * That state stores the policy, and a relay follows the one of its own horizon. No relay can therefore deliver a commit that
+ * follows a pause until it has applied the resume, and the command need not reach any relay.
  */
 public final class PauseStore {
     private PauseStore() {}

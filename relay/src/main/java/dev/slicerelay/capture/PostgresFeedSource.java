@@ -135,11 +135,6 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     }
 
     @Override
-    public DeliveryPolicy readPolicy() throws SQLException {
-        return PauseStore.readPolicy(getConnection());
-    }
-
-    @Override
     public History readHistory() throws SQLException {
         return Installation.readHistory(getConnection());
     }

@@ -33,6 +33,11 @@ final class PostgresReader implements SourceReader {
     }
 
     @Override
+    public DeliveryPolicy getPolicy() {
+        return point.state().policy();
+    }
+
+    @Override
     public OptionalLong getPendingDefinitionId() {
         CatalogState pending = point.state().pending();
         return pending == null ? OptionalLong.empty() : OptionalLong.of(pending.definitionId());
@@ -81,10 +86,13 @@ final class PostgresReader implements SourceReader {
             }
             boolean isComplete =
                     (mayEndAtNextHorizon && stager.isComplete()) || stager.completeChanges(feed.getConnection());
-            if (!isComplete || !consumer.offerBatch(stager.getEnd().horizon().position(), stager::emitChanges)) {
+            FeedPoint end = stager.getEnd();
+            if (!isComplete
+                    || !consumer.offerBatch(
+                            end.horizon().position(), end.state().policy(), stager::emitChanges)) {
                 return false;
             }
-            point = stager.getEnd();
+            point = end;
             reader = feed.enterState(point);
             return true;
         }

@@ -26,12 +26,15 @@ public interface SourceReader {
     @FunctionalInterface
     interface TransitionConsumer {
         /** Returns false to reject the batch, which leaves the reader unchanged. */
-        boolean offerBatch(Position position, Changes changes) throws SQLException, IOException;
+        boolean offerBatch(Position position, DeliveryPolicy policy, Changes changes) throws SQLException, IOException;
     }
 
     Position getPosition();
 
     Definition getDefinition();
+
+    /** Returns the policy at this reader's horizon. Only {@link #readTransition} changes it. */
+    DeliveryPolicy getPolicy();
 
     /** Returns the id of the definition that is pending at this reader's horizon. */
     OptionalLong getPendingDefinitionId();

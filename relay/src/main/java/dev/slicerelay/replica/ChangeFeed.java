@@ -128,6 +128,7 @@ public final class ChangeFeed implements AutoCloseable {
         }
         boolean rebuilds = rebuildRequested.getAndSet(false) || resumed.isEmpty();
         SourceReader reader = rebuilds ? rebuildSink() : resumed.orElseThrow();
+        sink.applyPolicy(reader.getPolicy());
         cursor = new FeedCursor(
                 source,
                 sink,

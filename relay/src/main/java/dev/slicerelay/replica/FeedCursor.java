@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.Definitions;
+import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.FeedSource;
 import dev.slicerelay.capture.JournalGapException;
 import dev.slicerelay.capture.SourceReader;
@@ -46,7 +47,6 @@ final class FeedCursor implements AutoCloseable {
     /** The sink holds a checkpoint whose definition can no longer be compiled, so its first batch must change that. */
     private boolean lacksRules;
 
-    private boolean hasAnnouncedPolicy;
     private Optional<Definitions> lastDefinitions = Optional.empty();
     private @Nullable Preparation preparation;
 
@@ -88,9 +88,6 @@ final class FeedCursor implements AutoCloseable {
 
     /** Verifies that the source has the current horizon, and applies a bounded number of later ones. */
     void advanceSink() throws SQLException, IOException {
-        if (!hasAnnouncedPolicy) {
-            announcePolicy();
-        }
         try {
             if (lacksRules) {
                 source.recordCatalog();
@@ -117,10 +114,12 @@ final class FeedCursor implements AutoCloseable {
         }
     }
 
-    /** Must follow the creation of a batch's horizon in a new catalog state, and precede the batch's commit. */
-    private void announcePolicy() throws SQLException {
-        sink.applyPolicy(source.readPolicy());
-        hasAnnouncedPolicy = true;
+    /** A pause takes effect before the batch, and a resume after it, because the batch may correct what the pause withheld. */
+    private void applyTransition(Position position, DeliveryPolicy policy, SourceReader.Changes changes)
+            throws IOException {
+        sink.applyPolicy(policy.withPausesOf(reader.getPolicy()));
+        applyBatch(position, changes);
+        sink.applyPolicy(policy);
     }
 
     private void applyBatch(Position position, SourceReader.Changes changes) throws IOException {
@@ -147,12 +146,11 @@ final class FeedCursor implements AutoCloseable {
     private boolean switchDefinition(Definition next) throws SQLException, IOException {
         Definition current = reader.getDefinition();
         if (next.id() == current.id() && !lacksRules) {
-            return reader.readTransition(next, 0, new BitSet(), (position, changes) -> {
-                announcePolicy();
+            return reader.readTransition(next, 0, new BitSet(), (position, policy, changes) -> {
                 if (!next.schema().equals(current.schema())) {
                     sink.updateIndexes(next);
                 }
-                applyBatch(position, changes);
+                applyTransition(position, policy, changes);
                 return true;
             });
         }
@@ -167,25 +165,25 @@ final class FeedCursor implements AutoCloseable {
             return true;
         }
         BitSet loadedTables = prepared.getCurrentTables();
-        return reader.readTransition(next, prepared.getMinActivationHorizon(), loadedTables, (position, changes) -> {
-            announcePolicy();
-            prepared.readLastChanges(position);
-            if (!prepared.getCurrentTables().equals(loadedTables)) {
-                // The next attempt copies the table that the journal does not explain.
-                return false;
-            }
-            LOG.info("Switching to the changed rules or schema at horizon {}", position.horizon());
-            preparation = null;
-            lacksRules = false;
-            try (prepared) {
-                applyBatch(position, _ -> {
-                    sink.changeDefinition(next);
-                    prepared.emitChanges();
-                    changes.emitChanges(sink);
+        return reader.readTransition(
+                next, prepared.getMinActivationHorizon(), loadedTables, (position, policy, changes) -> {
+                    prepared.readLastChanges(position);
+                    if (!prepared.getCurrentTables().equals(loadedTables)) {
+                        // The next attempt copies the table that the journal does not explain.
+                        return false;
+                    }
+                    LOG.info("Switching to the changed rules or schema at horizon {}", position.horizon());
+                    preparation = null;
+                    lacksRules = false;
+                    try (prepared) {
+                        applyTransition(position, policy, _ -> {
+                            sink.changeDefinition(next);
+                            prepared.emitChanges();
+                            changes.emitChanges(sink);
+                        });
+                    }
+                    return true;
                 });
-            }
-            return true;
-        });
     }
 
     /** Does a bounded part of the preparation that is due. Returns whether more can be done at once. */

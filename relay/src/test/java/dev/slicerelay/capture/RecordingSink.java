@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class RecordingSink implements ChangeSink {
     private volatile Runnable commitHook = () -> {};
     private volatile Runnable confirmationHook = () -> {};
     private volatile Runnable rowHook = () -> {};
+    private volatile Consumer<DeliveryPolicy> policyHook = _ -> {};
 
     @SuppressWarnings("ArrayRecordComponent")
     private record StoredRow(int partition, byte[] image, String line) {}
@@ -213,6 +215,16 @@ final class RecordingSink implements ChangeSink {
     @Override
     public synchronized void reportBlocked(String reason) {
         blockedReason = reason;
+    }
+
+    @Override
+    public void applyPolicy(DeliveryPolicy policy) {
+        policyHook.accept(policy);
+    }
+
+    /** Sets code that receives each delivery policy on the capture thread. */
+    void setPolicyHook(Consumer<DeliveryPolicy> hook) {
+        policyHook = hook;
     }
 
     /** Makes every change of the definition need a rebuild. */

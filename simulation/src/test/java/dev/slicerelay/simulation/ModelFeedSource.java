@@ -102,12 +102,6 @@ final class ModelFeedSource implements FeedSource {
     }
 
     @Override
-    public DeliveryPolicy readPolicy() throws SQLException {
-        checkConnection();
-        return DeliveryPolicy.UNRESTRICTED;
-    }
-
-    @Override
     public Optional<SourceReader> resumeReader(Position position, Definition definition) throws SQLException {
         checkConnection();
         return source.continuesFrom(position)
@@ -200,6 +194,11 @@ final class ModelFeedSource implements FeedSource {
         }
 
         @Override
+        public DeliveryPolicy getPolicy() {
+            return DeliveryPolicy.UNRESTRICTED;
+        }
+
+        @Override
         public OptionalLong getPendingDefinitionId() {
             Definition pending = state.catalog.pending;
             return pending == null ? OptionalLong.empty() : OptionalLong.of(pending.id());
@@ -230,7 +229,8 @@ final class ModelFeedSource implements FeedSource {
                     || environment.shouldInjectFault(30);
             SourceState end = isPinned ? source.pinHorizon() : following;
             if (end.definition.id() != next.id()
-                    || !consumer.offerBatch(end.position, createChanges(end, skippedTables, isPinned ? 30 : 0))) {
+                    || !consumer.offerBatch(
+                            end.position, getPolicy(), createChanges(end, skippedTables, isPinned ? 30 : 0))) {
                 return false;
             }
             environment.recordCoverageIf(!end.equals(following), CoveragePoint.BATCH_OF_SEVERAL_HORIZONS);
