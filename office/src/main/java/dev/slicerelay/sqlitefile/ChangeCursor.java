@@ -41,19 +41,28 @@ public final class ChangeCursor {
         return ++index < endIndex || advanceRange();
     }
 
-    /** Skips the directly following entries that have the first field and the delete flag of this packed one. */
-    public void skipRepeatedValues() {
-        if (block.isPacked) {
-            long[] highKeys = block.highKeys;
-            byte[] deleteFlags = block.deleteFlags;
-            long highKey = highKeys[index];
-            int flag = deleteFlags[index];
-            int next = index + 1;
-            while (next < endIndex && highKeys[next] == highKey && deleteFlags[next] == flag) {
-                next++;
-            }
-            index = next - 1;
+    /** May skip directly following entries that have the delete flag of this one, and the same first {@code fieldCount} values. */
+    public void skipRepeatedValues(int fieldCount) throws IOException {
+        long[] highKeys = block.highKeys;
+        byte[] deleteFlags = block.deleteFlags;
+        long highKey = highKeys[index];
+        int next = index + 1;
+        if (next == endIndex || highKeys[next] != highKey || !log.order.hasBinaryPrefix(fieldCount)) {
+            return;
         }
+        boolean isHighKeySufficient = (fieldCount == 1 && block.isPacked) || hasCurrentPrefix(endIndex - 1, fieldCount);
+        int flag = deleteFlags[index];
+        while (next < endIndex
+                && highKeys[next] == highKey
+                && deleteFlags[next] == flag
+                && (isHighKeySufficient || hasCurrentPrefix(next, fieldCount))) {
+            next++;
+        }
+        index = next - 1;
+    }
+
+    private boolean hasCurrentPrefix(int otherIndex, int fieldCount) throws IOException {
+        return comparator.comparePrefixes(block, index, block, otherIndex, fieldCount) == 0;
     }
 
     /** Returns whether the orders of both cursors treat the first {@code fieldCount} fields alike. */

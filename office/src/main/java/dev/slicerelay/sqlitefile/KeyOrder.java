@@ -21,6 +21,7 @@ public final class KeyOrder {
     private static final long TEXT_BITS = 2L << 61;
     private static final long BLOB_BITS = 3L << 61;
     private static final int PREFIX_LENGTH = 7;
+    private static final int MIN_LONG_STRING_TYPE = SerialTypes.EMPTY_BLOB + 2 * (PREFIX_LENGTH + Long.BYTES);
 
     private final Collation[] collations;
     private final boolean[] isDescending;
@@ -66,6 +67,14 @@ public final class KeyOrder {
             }
         }
         return true;
+    }
+
+    boolean hasBinaryPrefix(int fieldCount) {
+        int field = 0;
+        while (field < fieldCount && collations[field] == Collation.BINARY) {
+            field++;
+        }
+        return field == fieldCount;
     }
 
     boolean isAscendingPair() {
@@ -160,6 +169,22 @@ public final class KeyOrder {
 
     static boolean isExact(long abbreviation) {
         return (abbreviation & 1) == 0;
+    }
+
+    /** Sets the abbreviation of cell {@code index} of {@code cells}, whose whole key is {@code record}. */
+    void abbreviateKey(RecordReader record, CellList cells, int index) {
+        int type = record.getSerialType(0);
+        if (type < MIN_LONG_STRING_TYPE || collations[0] != Collation.BINARY || isDescending[0]) {
+            cells.highKeys[index] = computeHighKey(record);
+            cells.lowKeys[index] = computeLowKey(record, collations.length, cells.highKeys[index]);
+            return;
+        }
+        // The same for a value that fills both keys, as a uuid does.
+        int offset = record.getFieldOffset(0);
+        long prefix = Long.reverseBytes((long) Encoding.LONG_VIEW.get(record.getBytes(), offset)) >>> Byte.SIZE;
+        long suffix = Long.reverseBytes((long) Encoding.LONG_VIEW.get(record.getBytes(), offset + PREFIX_LENGTH));
+        cells.highKeys[index] = ((type & 1) == 1 ? TEXT_BITS : BLOB_BITS) | prefix << 5 | (2 * PREFIX_LENGTH + 1);
+        cells.lowKeys[index] = suffix ^ Long.MIN_VALUE;
     }
 
     long computeHighKey(RecordReader record) {

@@ -220,9 +220,7 @@ public final class RecordBatch {
             int recordOffset = prependRecord(firstIndex, target, offset);
             reader.wrapKey(target, recordOffset, offset - recordOffset, keyFieldCount);
             offset = Encoding.prependVarint(target, recordOffset, offset - recordOffset);
-            long highKey = order.computeHighKey(reader);
-            cells.highKeys[row] = highKey;
-            cells.lowKeys[row] = order.computeLowKey(reader, keyFieldCount, highKey);
+            order.abbreviateKey(reader, cells, row);
             cells.bounds[row + 1] = offset;
         }
     }

@@ -299,11 +299,12 @@ final class TreePage extends CellList {
     private void abbreviateKeys() throws IOException {
         boolean isAscendingPair = order.isAscendingPair();
         for (int index = 0; index < count; ) {
-            int nextIndex = isAscendingPair ? abbreviateSmallPairs(index) : index;
+            int nextIndex = isAscendingPair && getCellSize(index) <= PackedEntries.MAX_CELL_SIZE
+                    ? abbreviateSmallPairs(index)
+                    : index;
             if (nextIndex == index) {
                 wrapKey(index, keyReader, order.getFieldCount());
-                highKeys[index] = order.computeHighKey(keyReader);
-                lowKeys[index] = order.computeLowKey(keyReader, order.getFieldCount(), highKeys[index]);
+                order.abbreviateKey(keyReader, this, index);
                 nextIndex++;
             }
             index = nextIndex;

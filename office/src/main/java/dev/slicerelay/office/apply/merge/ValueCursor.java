@@ -6,15 +6,14 @@ import dev.slicerelay.sqlitefile.RecordWriter;
 import java.io.IOException;
 import java.util.List;
 
-/** Visits the leading fields of the added or of the removed entries. It skips values with a NULL, and repeated values. */
+/** Visits the leading fields of the added or of the removed entries. It skips values with a NULL, and most repeated values. */
 final class ValueCursor {
     private final ChangeCursor changes;
     private final int fieldCount;
     private final boolean isRemoval;
     private final RecordReader entry = new RecordReader();
     private final RecordReader key = new RecordReader();
-    private final RecordReader previousEntry = new RecordReader();
-    private byte[] previousBytes = new byte[0];
+
     private boolean isInteger;
     private long integerValue;
     private int lastComparison;
@@ -30,33 +29,21 @@ final class ValueCursor {
             if (changes.isDelete() != isRemoval) {
                 continue;
             }
+            changes.skipRepeatedValues(fieldCount);
             if (fieldCount == 1 && changes.isIntegerEntry()) {
-                changes.skipRepeatedValues();
+
                 long value = changes.getIntegerValue();
                 if (!isInteger || value != integerValue) {
                     isInteger = true;
                     integerValue = value;
                     return true;
                 }
-            } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount) && rememberValue()) {
+            } else if (!Fields.hasNullInPrefix(Fields.readChange(changes, entry), fieldCount)) {
                 isInteger = false;
                 return true;
             }
         }
         return false;
-    }
-
-    /** Returns false if the entry has the value that was last remembered. */
-    private boolean rememberValue() throws IOException {
-        if (previousBytes.length > 0 && Fields.hasIdenticalPrefix(entry, previousEntry, fieldCount)) {
-            return false;
-        }
-        if (previousBytes.length < entry.getLength()) {
-            previousBytes = new byte[entry.getLength()];
-        }
-        System.arraycopy(entry.getBytes(), entry.getOffset(), previousBytes, 0, entry.getLength());
-        previousEntry.wrapRecord(previousBytes, 0, entry.getLength());
-        return true;
     }
 
     private RecordReader readEntry() throws IOException {
