@@ -105,17 +105,18 @@ final class WireChecker {
     }
 
     private boolean isKnown(OfficeState state, RowId id) {
-        // The office keeps a table and its rows when another table of the source takes its name.
+        // When a new table takes the name of an old one, the office keeps the rows and reports keys made of their
+        // values.
         String name =
                 Images.findTable(connectionSchema, id.tableId()).orElseThrow().name();
-        return knownRows.contains(id)
+        boolean inheritsRows = Images.findTable(state.schema(), id.tableId()).isEmpty()
+                && state.schema().tables().stream()
+                        .anyMatch(table -> table.name().equals(name));
+        return inheritsRows
+                || knownRows.contains(id)
                 || retiredRows.contains(id)
-                || state.schema().tables().stream()
-                        .filter(table ->
-                                table.id() == id.tableId() || table.name().equals(name))
-                        .map(table -> new RowId(table.id(), id.key()))
-                        .anyMatch(held -> state.rows().containsKey(held)
-                                || state.storedRows().containsKey(held));
+                || state.rows().containsKey(id)
+                || state.storedRows().containsKey(id);
     }
 
     private boolean isInRecentSlice(RowChange change) {
