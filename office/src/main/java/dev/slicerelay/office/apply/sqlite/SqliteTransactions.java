@@ -138,6 +138,9 @@ final class SqliteTransactions extends Transactions {
             SqliteSessions.rollbackSession(session);
         } else {
             log.rollbackTransaction();
+            // SQLite keeps the parsed schema of an edit of sqlite_schema, and would trust it if local DDL reached its
+            // version.
+            session.executeSql("PRAGMA writable_schema = RESET");
         }
     }
 
