@@ -117,6 +117,37 @@ class HistoryTest {
     }
 
     @Test
+    void discardsCopyOfNewTableWhoseHorizonWasLost() throws SQLException {
+        try (PostgresServer former = PostgresServer.start();
+                PostgresServer standby = former.startStandby()) {
+            Database original = createSource(former);
+            try (TestFeed feed = TestFeed.start(
+                    new Database(original.jdbcUrl().replace("//", "//127.0.0.1:" + standby.getPort() + ",")))) {
+                feed.stopFeed();
+                // Without their table, the former rules cannot stay active, so the feed stays at its horizon until it
+                // is prepared.
+                original.execute(
+                        "DROP TABLE item; CREATE TABLE note (id integer PRIMARY KEY); INSERT INTO note VALUES (1)");
+                TestFeed.installRules(original, TestFeed.formatRules("note"));
+                standby.awaitReplay(former);
+                standby.stopReplication();
+                original.execute("INSERT INTO note VALUES (2)");
+                for (int count = 0; count < 10; count++) {
+                    Horizons.appendHorizon(feed.source);
+                }
+                feed.sink.setPreparedFraction(0.5);
+                feed.resumeFeed();
+                TestFeed.waitUntil(() -> feed.awaitBlockedReason().contains("computing slices"));
+                former.stop();
+                standby.promote();
+                feed.sink.setPreparedFraction(1);
+                feed.assertExact();
+                assertThat(feed.getRows("note")).containsExactly("1");
+            }
+        }
+    }
+
+    @Test
     void connectsOnlyToPrimaryAndContinuesAfterSwitchover() throws SQLException {
         try (PostgresServer former = PostgresServer.start();
                 PostgresServer standby = former.startStandby()) {
