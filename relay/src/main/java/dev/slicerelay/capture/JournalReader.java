@@ -67,8 +67,7 @@ final class JournalReader {
     }
 
     private JournalBatch createBatch(Horizon end) {
-        return new JournalBatch(
-                end, decoder.getRelations(), new NetChange(tables, spillDirectory, MEMORY_LIMIT), new RequiredReads());
+        return new JournalBatch(end, decoder, new NetChange(tables, spillDirectory, MEMORY_LIMIT), new RequiredReads());
     }
 
     private void scanBatch(Connection connection, Horizon start, JournalBatch batch, BatchConsumer consumer)

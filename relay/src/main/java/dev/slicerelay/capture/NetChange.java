@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,11 @@ final class NetChange implements Closeable {
     /** In a table with a synthetic key, an image with a positive {@code count} of copies, or a key with a negative one. */
     @SuppressWarnings("ArrayRecordComponent")
     private record MultisetChange(int table, byte[] bytes, int count) {}
+
+    @FunctionalInterface
+    private interface PartitionConsumer {
+        void acceptPartition(NetChange reduced) throws IOException;
+    }
 
     private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
 
@@ -118,8 +124,12 @@ final class NetChange implements Closeable {
         }
     }
 
-    /** Makes at most one call to {@code sink} for each row. The tables of this object are {@code relations}, no two of which share a key. */
-    void emitChanges(RowSink sink, List<LeafRelation> relations) throws IOException {
+    /**
+     * Makes at most one call to {@code sink} for each row. The tables of this object are {@code relations}, no two of which share a key.
+     *
+     * @param triggerCounts gives for the index of a relation how often each of its images has been added
+     */
+    void emitChanges(RowSink sink, List<LeafRelation> relations, IntUnaryOperator triggerCounts) throws IOException {
         reduceCounts();
         for (TableBytes image : upsertedImages) {
             LeafRelation relation = relations.get(image.table);
@@ -131,18 +141,19 @@ final class NetChange implements Closeable {
         }
         for (MultisetChange change : multisetChanges) {
             LeafRelation relation = relations.get(change.table);
-            for (int count = change.count; count > 0; count--) {
+            int copyCount = change.count / triggerCounts.applyAsInt(change.table);
+            for (int count = copyCount; count > 0; count--) {
                 sink.upsertRow(relation.table(), relation.getPartition(), change.bytes);
             }
-            for (int count = change.count; count < 0; count++) {
+            for (int count = copyCount; count < 0; count++) {
                 sink.deleteRow(relation.table(), relation.getPartition(), change.bytes);
             }
         }
-        emitPartitions(sink, relations);
+        emitPartitions(reduced -> reduced.emitChanges(sink, relations, triggerCounts));
     }
 
     /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
-    private void emitPartitions(RowSink sink, List<LeafRelation> relations) throws IOException {
+    private void emitPartitions(PartitionConsumer consumer) throws IOException {
         Queue<PendingPartition> pending = new ArrayDeque<>();
         try {
             for (SpillFile partition : partitions) {
@@ -154,14 +165,14 @@ final class NetChange implements Closeable {
                                                         .sum()
                                                 + byteCount
                                         > memoryLimit)) {
-                    emitPartition(pending.remove(), sink, relations);
+                    emitPartition(pending.remove(), consumer);
                 }
                 pending.add(new PendingPartition(
                         CompletableFuture.supplyAsync(() -> reducePartition(partition), Thread::startVirtualThread),
                         byteCount));
             }
             while (!pending.isEmpty()) {
-                emitPartition(pending.remove(), sink, relations);
+                emitPartition(pending.remove(), consumer);
             }
         } finally {
             for (PendingPartition abandoned : pending) {
@@ -172,10 +183,9 @@ final class NetChange implements Closeable {
         }
     }
 
-    private static void emitPartition(PendingPartition partition, RowSink sink, List<LeafRelation> relations)
-            throws IOException {
+    private static void emitPartition(PendingPartition partition, PartitionConsumer consumer) throws IOException {
         try (NetChange reduced = partition.reduced().join()) {
-            reduced.emitChanges(sink, relations);
+            consumer.acceptPartition(reduced);
         } catch (CompletionException e) {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;

@@ -66,6 +66,10 @@ final class RecordDecoder {
         return relations;
     }
 
+    int countTriggers(int leaf) {
+        return layouts.get(leaf).after().countTriggers();
+    }
+
     /** Returns the table of each of {@link #getRelations}. */
     List<Table> listTables() {
         return relations.stream()

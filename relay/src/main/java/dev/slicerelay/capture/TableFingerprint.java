@@ -44,12 +44,18 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
     /**
      * A relation that stores rows.
      *
-     * @param triggerVersion changes with the capture trigger, except when slicerelay replaces its function
+     * @param triggerVersion a comma-separated version for each capture trigger. One changes with its trigger, except when
+     *     slicerelay replaces the function.
      * @param attributeCount includes dropped columns
      * @param attributes in the order of the fields of a change record
      */
     @JsonIgnoreProperties({"version", "columnIds"})
     record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes) {
+        /** Returns the number of equal records that each row change writes. */
+        int countTriggers() {
+            return triggerVersion.split(",", -1).length;
+        }
+
         Attribute getAttribute(int columnId) {
             return requireNonNull(findAttribute(attribute -> attribute.columnId() == columnId));
         }

@@ -81,6 +81,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.replaced_trigger (
 -- The name includes the table's id, so that attaching a captured table to another one causes no name conflict.
 CREATE OR REPLACE FUNCTION slicerelay.create_trigger(root regclass, timeout_millis integer) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+    trigger_relation regclass;
     trigger_name text;
     original_versions text[];
 BEGIN
@@ -96,14 +97,14 @@ BEGIN
         SELECT coalesce(original_version, version)
         FROM slicerelay.list_relations(root) id JOIN slicerelay.capture_trigger ON relation = id
         LEFT JOIN slicerelay.replaced_trigger USING (version));
-    FOR trigger_name IN
-        SELECT unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
+    FOR trigger_relation, trigger_name IN
+        SELECT root::oid, unnest(coalesce(array_agg(name::text), ARRAY['slicerelay_capture_' || root::oid]))
         FROM slicerelay.capture_trigger WHERE relation = root AND name >= 'slicerelay'
-        UNION SELECT name FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned
+        UNION SELECT id, name FROM slicerelay.list_relations(root) id JOIN slicerelay.capture_trigger ON relation = id AND NOT cloned
     LOOP
         PERFORM slicerelay.execute_ddl(format('CREATE OR REPLACE TRIGGER %I AFTER INSERT OR UPDATE OR DELETE ON %s
-            FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, root, slicerelay.get_trigger_level(root)));
-        PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', root, trigger_name));
+            FOR EACH ROW EXECUTE FUNCTION slicerelay.capture_%s()', trigger_name, trigger_relation, slicerelay.get_trigger_level(root)));
+        PERFORM slicerelay.execute_ddl(format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', trigger_relation, trigger_name));
     END LOOP;
     DELETE FROM slicerelay.replaced_trigger WHERE version NOT IN (SELECT version FROM slicerelay.capture_trigger);
     -- A version begins with the trigger's object id, which a replacement keeps.

@@ -138,11 +138,15 @@ CREATE OR REPLACE FUNCTION slicerelay.get_trigger_level(root oid) RETURNS intege
     FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
 $$;
 
+-- A relation has several triggers after a restore, or if it was captured before it became a partition. Until the surplus ones are
+-- dropped, all must write equal records.
 CREATE OR REPLACE FUNCTION slicerelay.has_trigger(root oid, required_level integer) RETURNS boolean LANGUAGE sql STABLE AS $$
     SELECT bool_and(EXISTS (
         SELECT FROM slicerelay.capture_trigger
         WHERE relation = id AND enabled AND level >= required_level AND name >= 'slicerelay')
-        AND NOT EXISTS (SELECT FROM slicerelay.capture_trigger WHERE relation = root AND NOT cloned AND level < required_level))
+        AND NOT EXISTS (
+            SELECT FROM slicerelay.capture_trigger
+            WHERE relation = id AND (id <> root OR NOT cloned) AND (NOT enabled OR level < required_level)))
     FROM slicerelay.list_relations(root) id
 $$;
 

@@ -9,6 +9,12 @@ WITH RECURSIVE resolved(table_id, number, type_id, modifier) AS (
     SELECT r.table_id, r.number, t.typbasetype, t.typtypmod
     FROM resolved r
     JOIN pg_type t ON t.oid = r.type_id AND t.typtype = 'd'
+), partition(root_id, id) AS (
+    SELECT oid, oid FROM pg_class WHERE relkind = 'p' AND NOT relispartition
+    UNION ALL SELECT root_id, inhrelid FROM partition JOIN pg_inherits ON inhparent = id
+), partition_value AS MATERIALIZED (
+    SELECT DISTINCT ON (root_id, attname) root_id, attname, attmissingval
+    FROM partition JOIN pg_attribute ON attrelid = id AND atthasmissing ORDER BY root_id, attname, id
 ), part(type_id, part_id) AS MATERIALIZED (
     SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
     UNION ALL SELECT oid, typelem FROM pg_type WHERE typelem <> 0
@@ -45,13 +51,7 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
        -- The value that ADD COLUMN gave the existing rows, which a partitioned table stores in its partitions.
        -- The text of other types depends on catalog rows outside the snapshot. So does a label, but its renaming causes a copy.
        CASE WHEN t.typtype = 'e' OR t.typnamespace = 'pg_catalog'::regnamespace AND t.typtype <> 'c' AND t.typname !~ '^_?(reg|aclitem|pg_)'
-           THEN array_to_string(coalesce(a.attmissingval, (
-               SELECT p.attmissingval
-               FROM pg_inherits i
-               JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
-               JOIN pg_attribute p ON p.attrelid = c.oid AND p.attname = a.attname AND p.atthasmissing
-               WHERE i.inhparent = r.table_id
-               ORDER BY c.oid LIMIT 1)), '')
+           THEN array_to_string(coalesce(a.attmissingval, p.attmissingval), '')
        END AS initial_value,
        -- Without a relation, pg_get_expr takes no lock.
        (SELECT pg_get_expr(adbin, 0) FROM pg_attrdef
@@ -68,4 +68,5 @@ SELECT r.table_id, r.number, a.attname, r.modifier,
 FROM resolved r
 JOIN pg_type t ON t.oid = r.type_id AND t.typtype <> 'd'
 JOIN pg_attribute a ON a.attrelid = r.table_id AND a.attnum = r.number
+LEFT JOIN partition_value p ON p.root_id = r.table_id AND p.attname = a.attname
 ORDER BY r.table_id, r.number

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -125,6 +126,44 @@ class CatalogChangeTest {
         assertChange("ALTER TABLE sale DETACH PARTITION sale_1 CONCURRENTLY", PARTITION);
         assertChange("UPDATE sale_1 SET note = 'ignored'; DROP TABLE sale_2", PARTITION);
         assertThat(feed.getRows("sale")).containsExactly("3|detached");
+    }
+
+    @Test
+    void addsColumnToSubpartitionsWithoutCopy() {
+        assertChange("""
+                DROP TABLE sale_0, sale_1;
+                CREATE TABLE sale_all PARTITION OF sale DEFAULT PARTITION BY RANGE (id);
+                CREATE TABLE sale_leaf PARTITION OF sale_all DEFAULT;
+                INSERT INTO sale VALUES (1, 'a')""", PARTITION, PARTITION, PARTITION);
+        assertChange("ALTER TABLE sale ADD tier integer DEFAULT 5");
+    }
+
+    @Test
+    void ignoresRecordsOfSurplusTriggerOnAttachedTable() throws SQLException {
+        database.execute("CREATE TABLE visit (day integer)");
+        TestFeed.installRules(database, TestFeed.formatRules("visit"));
+        TestFeed.waitUntil(() -> feed.findPendingDefinition().isEmpty());
+        feed.awaitConfirmation();
+        feed.stopFeed();
+        database.execute("""
+                ALTER TABLE visit RENAME TO visit_old;
+                CREATE TABLE visit (LIKE visit_old) PARTITION BY RANGE (day);
+                ALTER TABLE visit ATTACH PARTITION visit_old DEFAULT;
+                ALTER TABLE visit_old ENABLE TRIGGER USER""");
+        try (Connection reader = database.connect()) {
+            // This lock prevents the removal of the former table's trigger.
+            Sql.executeScript(reader, "BEGIN; LOCK visit IN ACCESS SHARE MODE");
+            feed.resumeFeed();
+            feed.awaitConfirmation();
+            AtomicInteger addedRowCount = new AtomicInteger();
+            feed.sink.setRowHook(addedRowCount::incrementAndGet);
+            database.execute("INSERT INTO visit VALUES (1), (1), (1)");
+            PostgresServer.getShared()
+                    .getDatabase(TestFeed.getName(database))
+                    .execute("SET session_replication_role = replica; INSERT INTO visit VALUES (2)");
+            feed.awaitConfirmation();
+            assertThat(addedRowCount).hasValue(4);
+        }
     }
 
     @Test

@@ -77,7 +77,7 @@ class NetChangeTest {
                     change.addImage(0, image.getKey(), image.getValue());
                 }
             }
-            change.emitChanges(sink, List.of(new LeafRelation(0, 1, 1)));
+            change.emitChanges(sink, List.of(new LeafRelation(0, 1, 1)), _ -> 1);
         }
         sink.commitBatch(Position.NONE);
         assertThat(sink.getCommits().getLast().getRows("item"))
