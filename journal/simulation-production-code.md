@@ -28,11 +28,14 @@ with 500 seeds or more. Time windows, keyless tables, pauses and PostgreSQL offi
 | 2 of 1,200 | `ledger` listed rows of a table that was added after the office's position. | Such tables are skipped. |
 | 1 of 1,200 | A checkpoint after a preparation had found damage threw an exception. | None is written. |
 | 2 of 4,000 | An office that was created while a new table was pending never got that table's rows (P3, P4). No audit would have repaired it. | New offices are resolved in pending tables too. |
+| 1 of 10,000 | The source was restored to a horizon between a relay's and that of its copy of a new table. The relay compared only horizon numbers, and activated the abandoned rows. | The copy must end at the activation's position. |
+| 1 of 10,000 | A migration edited `sqlite_schema` and was rolled back. Local DDL then reached the same schema version, so the office kept the abandoned schema. In `MigrationRollbackTest` that corrupts the file. | The schema is reloaded after a rollback. |
 
-The last one was rare because nearly all offices existed at the first horizon. Now 30% of the seeds start without half of them.
+The bug with the new office was rare because nearly all offices existed at the first horizon. Now 30% of the seeds start without half of them.
 
 Most early failures were wrong guesses in the checker. A held row may have an older pending version, or the first of two versions
-in a resumed transfer. A table that returns keeps its refused deletes. An erasure ends an open audit with an error and a reconnect,
+in a resumed transfer. A declared parent may appear only in a transfer's appended part. A table that returns keeps its refused
+deletes, and one that takes another's name inherits its rows. An erasure ends an open audit with an error and a reconnect,
 which the checker accepts.
 
 ## Planted bugs
