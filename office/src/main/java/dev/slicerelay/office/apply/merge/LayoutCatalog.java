@@ -105,7 +105,7 @@ final class LayoutCatalog {
         for (LocalColumn column : table.columns()) {
             if (column.type().equalsIgnoreCase("ANY")
                     && SqliteTableDefinition.findFirstKeyword(table.definition(), List.of("STRICT")) != null) {
-                addReason(reasons, "is STRICT and has a column of type ANY", Operation.INSERT, Operation.UPDATE);
+                addReason(reasons, "is STRICT and has a column of type ANY", Operation.values());
             }
             if (column.generated()) {
                 addReason(reasons, "has the generated column " + column.name(), Operation.values());

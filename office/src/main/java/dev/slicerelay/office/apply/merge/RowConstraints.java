@@ -6,6 +6,7 @@ import dev.slicerelay.office.apply.sqlite.SqliteSessions;
 import dev.slicerelay.office.apply.sqlite.SqliteTableDefinition;
 import dev.slicerelay.sqlitefile.RecordReader;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,21 @@ final class RowConstraints implements AutoCloseable {
     private final SqlSession scratch;
     private final String insertSql;
     private final String deleteSql;
+    /** A hidden rowid follows the fields. */
+    private final int parameterCount;
 
     private RowConstraints(TableLayout layout) throws SQLException {
         this.layout = layout;
-        insertSql = "INSERT OR ABORT INTO " + layout.getName().toSql() + " ("
-                + SqlText.joinEach(layout.fields(), ", ", field -> SqlText.quoteName(field.name())) + ") VALUES ("
-                + SqlText.joinEach(layout.fields(), ", ", _ -> "?") + ")";
+        List<String> columns = new ArrayList<>();
+        layout.fields().forEach(field -> columns.add(field.name()));
+        if (layout.rowidField() < 0) {
+            new SqliteTableDefinition(layout.local().definition())
+                    .findRowidName()
+                    .ifPresent(columns::add);
+        }
+        parameterCount = columns.size();
+        insertSql = "INSERT OR ABORT INTO " + layout.getName().toSql() + " (" + SqlText.quoteNames(columns)
+                + ") VALUES (" + SqlText.joinEach(columns, ", ", _ -> "?") + ")";
         deleteSql = "DELETE FROM " + layout.getName().toSql();
         scratch = SqliteSessions.openSession(
                 ":memory:", "PRAGMA foreign_keys = OFF", layout.local().definition(), "BEGIN");
@@ -41,9 +51,11 @@ final class RowConstraints implements AutoCloseable {
 
     /** Declines the merge unless the table accepts {@code row}, which has all its fields. */
     void checkRow(long rowid, RecordReader row) {
-        @Nullable Object[] values = new Object[layout.fields().size()];
+        @Nullable Object[] values = new Object[parameterCount];
         for (int field = 0; field < values.length; field++) {
-            values[field] = field == layout.rowidField() ? (Object) rowid : Fields.getValue(row, field);
+            boolean isRowid =
+                    field == layout.rowidField() || field == layout.fields().size();
+            values[field] = isRowid ? (Object) rowid : Fields.getValue(row, field);
             if (values[field] instanceof String text && text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
                 throw new MergeDeclinedException(layout.getName(), "has a constraint, and text that may not be UTF-8");
             }

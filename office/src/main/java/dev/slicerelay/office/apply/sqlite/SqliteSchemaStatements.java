@@ -292,7 +292,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
     public void clearColumn(TableName table, String columnName, String condition) throws SQLException {
         runWithoutTriggers(
                 table,
-                () -> runWithPragma("ignore_check_constraints", () -> updateToNull(table, columnName, condition)));
+                () -> runWithPragma("ignore_check_constraints", () -> {
+                    updateToNull(table, columnName, condition);
+                    // A record that predates the column has its value only from the default.
+                    String column = SqlText.quoteName(columnName);
+                    session.executeSql("UPDATE " + table.toSql() + " SET " + column + " = " + column + " WHERE "
+                            + column + " NOTNULL");
+                }));
         SqliteTableDefinition definition = readDefinition(table);
         definition.removeDefault(columnName);
         writeDefinitions(Map.of(table, definition));
@@ -374,13 +380,10 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     private void editSchema(SqlAction edit) throws SQLException {
         long version = dialect.readCatalogVersion();
-        session.executeSql("PRAGMA writable_schema = ON");
-        try {
-            edit.run();
-            session.executeSql("PRAGMA schema_version = " + (version + 1));
-        } finally {
-            session.executeSql("PRAGMA writable_schema = RESET");
-        }
+        runWithPragma("writable_schema", edit);
+        // RESET clears the flag that makes a rollback discard the parsed schema, and a new version sets it.
+        session.executeSql("PRAGMA writable_schema = RESET");
+        session.executeSql("PRAGMA schema_version = " + (version + 1));
     }
 
     /** A key that is declared INTEGER replaces the rowid, and one that is declared INT does not. */

@@ -51,9 +51,9 @@ public final class SqliteTableDefinition {
     private boolean strict;
     private boolean withoutRowid;
 
-    SqliteTableDefinition(String statement) {
+    public SqliteTableDefinition(String statement) {
         int depth = 0;
-        for (String token : splitTokens(statement)) {
+        for (String token : removeQualifiers(splitTokens(statement))) {
             String keyword = toKeyword(token);
             if (keyword.equals(")")) {
                 depth--;
@@ -90,7 +90,7 @@ public final class SqliteTableDefinition {
     }
 
     /** Returns a name of the rowid that no column hides, if the table has a rowid. */
-    Optional<String> findRowidName() {
+    public Optional<String> findRowidName() {
         return Stream.of("rowid", "_rowid_", "oid")
                 .filter(name -> !withoutRowid && elements.stream().noneMatch(element -> hasName(element, name)))
                 .findFirst();
@@ -211,6 +211,29 @@ public final class SqliteTableDefinition {
             separator = isComment ? " " : "";
         }
         return tokens;
+    }
+
+    /** Removes the table and schema names from a CHECK constraint's columns, so that it is valid under another table name. */
+    private static List<String> removeQualifiers(List<String> tokens) {
+        List<String> result = new ArrayList<>();
+        for (String token : tokens) {
+            int size = result.size();
+            if (size >= 2
+                    && toKeyword(result.getLast()).equals(".")
+                    && !startsWithDigit(result.get(size - 2))
+                    && !startsWithDigit(token)) {
+                result.subList(size - 2, size).clear();
+                result.add(" " + SqlText.quoteName(unquoteName(token)));
+            } else {
+                result.add(token);
+            }
+        }
+        return result;
+    }
+
+    private static boolean startsWithDigit(String token) {
+        char first = token.strip().charAt(0);
+        return first >= '0' && first <= '9';
     }
 
     private static int findKeyword(List<String> tokens, String keyword) {

@@ -113,7 +113,7 @@ public final class WalCheckpointer {
     /** Precedes the release of the write lock after a large commit, for which an application may be waiting. */
     void reserveCheckpoint() {
         if (pass == null || pass.isDone()) {
-            lock.tryAcquireLock();
+            lock.tryAcquireLease();
         }
     }
 
@@ -138,7 +138,7 @@ public final class WalCheckpointer {
             }
         } else if (generation.sizeBytes >= RESERVED_PAGE_COUNT * pageSize && isDiskShared()) {
             // An application would checkpoint seven times as often, and saturate a disk that many offices share.
-            lock.tryAcquireLock();
+            lock.tryAcquireLease();
         } else {
             lock.releaseLock();
         }

@@ -164,6 +164,28 @@ class PageMergeTest {
     }
 
     @Test
+    void deleteRemovesTheIndexEntryOfAnUnconvertedDefaultInAStrictTable() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint"));
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY) STRICT");
+        office.deliverChanges("+item|1", "+item|2");
+        office.executeSql("ALTER TABLE item ADD shelf ANY DEFAULT '07'", "CREATE INDEX local_shelf ON item (shelf)");
+
+        office.deliverChanges("-item|1");
+
+        assertThat(office.queryRows("SELECT id FROM item WHERE shelf = '07'")).containsExactly("2");
+    }
+
+    @Test
+    void checkConstraintReadsAHiddenRowid() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: code text"));
+        office.executeSql("CREATE TABLE item (code TEXT PRIMARY KEY, CHECK (rowid <= 2))");
+        office.deliverChanges("+item|a");
+        assertMerged("+item|b");
+
+        assertDeclined("CHECK constraint failed", "+item|c");
+    }
+
+    @Test
     void strictTableIsMergedUnlessAValueHasAnotherType() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id bigint; amount numeric(10,2)"));
         office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount INTEGER) STRICT");

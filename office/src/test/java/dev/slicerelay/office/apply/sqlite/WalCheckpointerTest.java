@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -115,21 +116,39 @@ class WalCheckpointerTest {
                 .until(log.files().getWalIndex()::isRestartPossible);
         commitContent(20);
 
-        Process application = new ProcessBuilder(
-                        ProcessHandle.current().info().command().orElseThrow(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        WalCheckpointerTest.class.getName(),
-                        file.toString())
-                .start();
-
-        assertThat(application.waitFor()).isZero();
+        commitInAnotherProcess();
         assertThat(log.files().getWalIndex().readHeader().getCheckpointedFrameCount())
                 .isZero();
         isMachineContended.set(false);
         await().atMost(Duration.ofMinutes(1))
                 .pollInSameThread()
                 .until(log.files().getWalIndex()::isRestartPossible);
+    }
+
+    @Test
+    void anotherProcessCheckpointsOnceAnIdleOfficeStopsRenewingItsReservation() throws SQLException {
+        commitContent(10);
+        long salt = log.files().getWalIndex().readHeader().getSalt();
+        log.checkpointer().reserveCheckpoint();
+
+        await().atMost(Duration.ofMinutes(1))
+                .pollInSameThread()
+                .pollInterval(Duration.ofSeconds(6))
+                .until(() -> {
+                    commitInAnotherProcess();
+                    return log.files().getWalIndex().readHeader().getSalt() != salt;
+                });
+    }
+
+    private void commitInAnotherProcess() throws IOException, InterruptedException {
+        Process application = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        WalCheckpointerTest.class.getName(),
+                        log.files().getPath().toString())
+                .start();
+        assertThat(application.waitFor()).isZero();
     }
 
     @Test
@@ -145,7 +164,8 @@ class WalCheckpointerTest {
     }
 
     static void main(String[] arguments) throws SQLException {
-        SqliteSessions.openSession(arguments[0], "PRAGMA wal_autocheckpoint = 100", "CREATE TABLE sale (id)")
+        SqliteSessions.openSession(
+                        arguments[0], "PRAGMA wal_autocheckpoint = 100", "CREATE TABLE sale (id)", "DROP TABLE sale")
                 .close();
     }
 
