@@ -72,7 +72,9 @@ final class InitCommand extends SourceCommand {
         printResult(
                 new Result(definition.rules().size(), tables, impact.gained(), impact.lost(), pending),
                 "Installed " + Formats.formatCount(definition.rules().size(), "rule") + ". Offices receive "
-                        + Formats.formatCount(tables.size(), "table") + ": " + Formats.formatList(tables) + "\n"
+                        + Formats.formatCount(tables.size(), "table")
+                        + (impact.gained().tables().containsAll(tables) ? "." : ": " + Formats.formatList(tables))
+                        + "\n"
                         + formatImpact("Offices", impact)
                         + (pending == null
                                 ? ""

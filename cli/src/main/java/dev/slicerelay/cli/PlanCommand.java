@@ -75,8 +75,9 @@ final class PlanCommand extends SourceCommand {
     private static String formatPlan(RulesPlan plan, RelaySize relaySize) {
         TextTable tables = new TextTable("TABLE", "REACHED BY", "EXCLUDED COLUMNS");
         for (RulesPlan.TablePlan table : plan.tables()) {
-            tables.addRow(table.table(), table.reasons().getFirst(), String.join(", ", table.excludedColumns()));
-            table.reasons().stream().skip(1).forEach(reason -> tables.addRow("", reason));
+            List<String> reasons = table.abbreviateReasons();
+            tables.addRow(table.table(), reasons.getFirst(), String.join(", ", table.excludedColumns()));
+            reasons.stream().skip(1).forEach(reason -> tables.addRow("", reason));
         }
         StringBuilder text = new StringBuilder("Table " + Formats.escapeControls(plan.officesTable()) + " defines "
                 + Formats.formatCount(plan.officeCount(), "office") + ".\nEach relay needs " + relaySize.formatNeeds()

@@ -2,6 +2,7 @@ package dev.slicerelay.closure;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -184,7 +185,8 @@ final class Explainer {
                 lines.add(formatFailure(node, flow.mask(), () -> {
                     Node parent = new Node(flow.source(), flow.edge().getParent(node.row()));
                     if (!hasRow(parent.layer().table, parent.row())) {
-                        return "it references no row of " + sourceName + formatEdge(flow.edge());
+                        return "it references no row of " + sourceName + formatEdge(flow.edge())
+                                + formatReferenceInputs(node, flow.edge());
                     }
                     parents.add(parent);
                     return "its parent " + formatNode(parent) + " is not selected";
@@ -244,7 +246,15 @@ final class Explainer {
     }
 
     private static String formatEdge(Edge edge) {
-        return " through " + edge.foreignKey.name();
+        ForeignKey.Where where = edge.foreignKey.where();
+        return " through " + edge.foreignKey.name() + (where == null ? "" : " when " + where.sql());
+    }
+
+    private static String formatReferenceInputs(Node child, Edge edge) {
+        Table table = child.layer().table.rows.table;
+        return edge.foreignKey.listInputColumns(table).stream()
+                .map(column -> table.columns().get(column).name() + " is " + formatValue(child, column))
+                .collect(Collectors.joining(" and ", "; its ", ""));
     }
 
     private static String formatNode(Node node) {

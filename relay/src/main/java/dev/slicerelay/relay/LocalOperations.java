@@ -14,6 +14,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.replica.Replica;
+import dev.slicerelay.rules.KeySpelling;
 import dev.slicerelay.source.Source;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -114,10 +115,10 @@ final class LocalOperations implements RelayOperations {
         Replica.LoadedStore store = requireContents();
         Schema schema = store.ledger().getSchema();
         int tableIndex = schema.resolveTable(table);
-        byte[] encodedKey = PostgresText.parseKey(schema.getTable(tableIndex), key);
-        RowExplanation explanation = store.mirror()
-                .explainRow(store.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
         try {
+            byte[] encodedKey = KeySpelling.parseKey(source, schema.getTable(tableIndex), key);
+            RowExplanation explanation = store.mirror()
+                    .explainRow(store.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
             return new RowStatusReader(source, store.ledger(), officeId, tableIndex)
                     .readStatus(encodedKey, explanation);
         } catch (SQLException e) {

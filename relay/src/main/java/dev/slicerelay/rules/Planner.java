@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,7 @@ public final class Planner {
     private final List<Table> proposedTables;
     private final List<Table> installedTables;
     private final List<Table> removedTables;
+    private final List<ForeignKey> keysByDistance;
 
     private Planner(Source source, Definition proposed, @Nullable Definition installed) {
         this.source = source;
@@ -45,6 +47,7 @@ public final class Planner {
         proposedTables = proposed.getOfficeSchema().tables();
         installedTables =
                 installed == null ? List.of() : installed.getOfficeSchema().tables();
+        keysByDistance = ReferenceReach.listByDistance(proposed);
         removedTables = installedTables.stream()
                 .filter(table -> findTableIndex(proposedTables, table).isEmpty())
                 .toList();
@@ -169,11 +172,12 @@ public final class Planner {
 
     private TablePlan planTable(Catalog catalog, int index) {
         Table table = proposedTables.get(index);
-        Stream<String> rules =
-                proposed.rules().stream().filter(rule -> rule.table() == index).map(this::describeRule);
-        Stream<String> references = proposed.schema().foreignKeys().stream()
+        Stream<String> rules = proposed.rules().stream()
+                .filter(rule -> rule.table() == index)
+                .flatMap(rule -> Stream.concat(Stream.of(describeRule(rule)), describeMissingInput(rule).stream()));
+        Stream<String> references = keysByDistance.stream()
                 .filter(key -> key.parentTable() == index)
-                .map(key -> "referenced by " + describeForeignKey(key.childTable(), key));
+                .map(key -> TablePlan.REFERENCE_PREFIX + describeForeignKey(key.childTable(), key));
         List<String> excludedColumns =
                 new ArrayList<>(catalog.findTable(table).orElseThrow().getColumnNames());
         table.columns().forEach(column -> excludedColumns.remove(column.name()));
@@ -181,8 +185,8 @@ public final class Planner {
                 table.getDisplayName(),
                 Stream.of(
                                 rules,
-                                references,
-                                Stream.of("(no key: replicated as whole rows)").filter(_ -> table.hasSyntheticKey()))
+                                Stream.of("(no key: replicated as whole rows)").filter(_ -> table.hasSyntheticKey()),
+                                references)
                         .flatMap(reasons -> reasons)
                         .toList(),
                 excludedColumns);
@@ -202,6 +206,21 @@ public final class Planner {
         };
         return "line " + rule.line() + ": " + selector
                 + (rule.filter() == null ? "" : " where " + rule.filter().sql());
+    }
+
+    /** Returns a note if {@code rule} depends on a table whose rows are only referenced. */
+    private Optional<String> describeMissingInput(Rule rule) {
+        List<ForeignKey> keys = proposed.schema().foreignKeys();
+        int inputTable = switch (rule.selector()) {
+            case Rule.AllOffices _, Rule.OfficeColumn _ -> rule.table();
+            case Rule.ChildOf(int key) -> keys.get(key).parentTable();
+            case Rule.ParentOf(int key) -> keys.get(key).childTable();
+        };
+        return proposed.rules().stream().anyMatch(other -> other.table() == inputTable)
+                ? Optional.empty()
+                : Optional.of("(selects nothing, because "
+                        + proposedTables.get(inputTable).getDisplayName()
+                        + " has no rule; add one, such as parent_of)");
     }
 
     private String describeForeignKey(int otherTable, ForeignKey key) {

@@ -33,7 +33,15 @@ final class ReferenceReach {
         distances = computeDistances(ruleTables, _ -> true);
     }
 
-    /** Returns the costliest references, the most tables first.  */
+    /** Returns all references, in the order of their children's distances from a rule. */
+    static List<ForeignKey> listByDistance(Definition definition) {
+        ReferenceReach reach = new ReferenceReach(definition);
+        return reach.schema.foreignKeys().stream()
+                .sorted(Comparator.comparingInt(key -> reach.distances[key.childTable()]))
+                .toList();
+    }
+
+    /** Returns the costliest references, the most tables first. */
     static List<ReferenceCost> listCosts(Definition definition) {
         ReferenceReach reach = new ReferenceReach(definition);
         Map<Integer, List<ForeignKey>> keysByParent = reach.schema.foreignKeys().stream()

@@ -25,6 +25,10 @@ import java.util.stream.Stream;
 final class ReferenceSuggester {
     private static final Set<String> KEY_WORDS = Set.copyOf(NameWords.splitName("id uuid guid key fk code no number"));
 
+    /** Names that unrelated tables share, although one of them may have it as its key. */
+    private static final Set<String> GENERIC_NAMES =
+            Set.copyOf(NameWords.splitName("seq seqno sequence line lineno position name value version type date"));
+
     private static final int MIN_COMMON_PREFIX_COUNT = 5;
 
     private final List<SourceTable> tables;
@@ -148,6 +152,7 @@ final class ReferenceSuggester {
                                 .stream()));
         List<SourceTable> owners = tablesByKeyName.getOrDefault(column.name(), List.of()).stream()
                 .filter(table -> !KEY_WORDS.contains(String.join("", words))
+                        && !GENERIC_NAMES.contains(String.join("", words))
                         && !hasReference(table, findKeyColumn(table).orElseThrow()))
                 .toList();
         Stream<TableColumn> byKeyName = owners.stream()

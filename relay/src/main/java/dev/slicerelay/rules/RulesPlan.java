@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The effect that installing a rules file would have.
@@ -40,9 +41,27 @@ public record RulesPlan(
     /**
      * A replicated table.
      *
-     * @param reasons one description for each rule and foreign key that reaches the table
+     * @param reasons one description for each rule and foreign key that reaches the table. Foreign keys come last, the nearest to a rule first.
      */
-    public record TablePlan(String table, List<String> reasons, List<String> excludedColumns) {}
+    public record TablePlan(String table, List<String> reasons, List<String> excludedColumns) {
+        static final String REFERENCE_PREFIX = "referenced by ";
+        private static final int MAX_REFERENCE_LINE_COUNT = 3;
+
+        /** Returns {@code reasons}, with a count in place of the later references if there are many. */
+        public List<String> abbreviateReasons() {
+            long referenceCount = reasons.stream()
+                    .filter(reason -> reason.startsWith(REFERENCE_PREFIX))
+                    .count();
+            if (referenceCount <= MAX_REFERENCE_LINE_COUNT) {
+                return reasons;
+            }
+            long omittedCount = referenceCount - MAX_REFERENCE_LINE_COUNT + 1;
+            return Stream.concat(
+                            reasons.stream().limit(reasons.size() - omittedCount),
+                            Stream.of("and " + omittedCount + " more references"))
+                    .toList();
+        }
+    }
 
     /** One office's rows in each replicated or removed table. */
     public record OfficePlan(String officeId, List<RowCounts> tables) {}

@@ -61,7 +61,7 @@ final class TableValidator {
                                                     "has the " + description + ", which cannot be replicated exactly: "
                                                             + refusal
                                                             + (key.declared()
-                                                                    ? ""
+                                                                    ? ", or name other columns or parent_columns"
                                                                     : ", or list the key under references with follow: false"))));
             origins.putIfAbsent(
                     key.parentId(), new Origin(origin.line, " (referenced by " + table.getDisplayName() + ")"));

@@ -20,6 +20,8 @@ final class WhereCompiler {
     private static final String INVALID_PREDICATE_STATES = "(22|23|3F|42)...";
 
     private static final String UNDEFINED_OBJECT_STATE = "42704";
+    private static final String TIME_WINDOW_HINT =
+            "; a time window compares a plain column with the clock in UTC, as in placed_at > now() - interval '30 days'";
 
     private final Connection connection;
     private final NameResolver resolver;
@@ -59,7 +61,8 @@ final class WhereCompiler {
             }
             return compiled;
         } catch (PredicateException e) {
-            throw new RulesException(where.line(), context + e.getMessage() + resolver.getRerunHint(), e);
+            String hint = PredicateTokens.readsClock(where.sql()) ? TIME_WINDOW_HINT : "";
+            throw new RulesException(where.line(), context + e.getMessage() + hint + resolver.getRerunHint(), e);
         } catch (PSQLException e) {
             ServerErrorMessage error = e.getServerErrorMessage();
             if (error == null || !String.valueOf(error.getSQLState()).matches(INVALID_PREDICATE_STATES)) {

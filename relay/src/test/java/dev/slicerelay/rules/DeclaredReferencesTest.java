@@ -102,7 +102,7 @@ final class DeclaredReferencesTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             parent: product       | parent: produkt            | 7 | the nearest valid name is "product"
             parent_columns: [sku] | parent_columns: [name]     | 7 | are not unique
-            parent_columns: [sku] | parent_columns: [id]       | 7 | give both columns the same type
+            parent_columns: [sku] | parent_columns: [id]       | 7 | give both columns the same type, or name other columns or parent_columns
             parent_columns: [sku] | parent_columns: [id, sku]  | 7 | differ in number
             [subject_id]          | [id, id]                   | 6 | names a column twice
             subject_type =        | subject_typ =              | 6 | the nearest valid name is "subject_type"

@@ -115,6 +115,8 @@ final class PredicateTest {
             title LIKE 'a\\'           | must not end with its escape character
             due + 1 < current_date     | the only supported arithmetic
             id < now()                 | use a date, timestamp or timestamptz
+            due < date_trunc('month', now()) | a time window compares a plain column
+            seen::date > current_date  | a time window compares a plain column
             due < localtimestamp       | found "localtimestamp"
             due < now() - 1            | operator does not exist
             due < now() - interval '2000 years' | exceeds the limit of 1,000 years

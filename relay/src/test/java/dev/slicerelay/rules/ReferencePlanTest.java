@@ -41,7 +41,9 @@ final class ReferencePlanTest {
                 CREATE TABLE shop_line_items (id int PRIMARY KEY, order_id int, product_sku text, category_id text);
                 CREATE TABLE shop_products (id int PRIMARY KEY, sku text UNIQUE, category_id int, person_id int);
                 CREATE TABLE shop_categories (id int PRIMARY KEY, parent_id int);
-                CREATE TABLE people (person_id int PRIMARY KEY);
+                CREATE TABLE people (person_id int PRIMARY KEY, seqno int, version text);
+                CREATE TABLE script (seqno int PRIMARY KEY);
+                CREATE TABLE schema_migrations (version text PRIMARY KEY);
                 CREATE TABLE "Note: 1" (id int PRIMARY KEY, subject_type text, subject_id int, "lineItemId" int);
                 INSERT INTO branch VALUES (1);
                 INSERT INTO shop_orders VALUES (1, 1);
@@ -84,6 +86,26 @@ final class ReferencePlanTest {
                         new ReferenceCost("orders", List.of("updated_by"), "staff", 3, 0, 3),
                         new ReferenceCost("staff", List.of("role_id"), "role", 2, 2, 2),
                         new ReferenceCost("role", List.of("menu_id"), "menu", 1, 1, 1));
+    }
+
+    @Test
+    void listsNearestReferencesFirstAndNotesRulesThatSelectNothing() throws SQLException {
+        fixture.resetSchema("""
+                CREATE TABLE staff (id int PRIMARY KEY, created_by int REFERENCES staff, updated_by int REFERENCES staff);
+                CREATE TABLE orders (id int PRIMARY KEY, branch_id int, created_by int REFERENCES staff);
+                CREATE TABLE shift (id int PRIMARY KEY, staff_id int REFERENCES staff)
+                """);
+        List<RulesPlan.TablePlan> tables = createPlan(
+                        "- {table: orders, office_column: branch_id}\n- {table: shift, child_of: staff}")
+                .tables();
+        assertThat(tables.getFirst().reasons()).hasSize(4);
+        assertThat(tables.getFirst().abbreviateReasons())
+                .containsExactly(
+                        "referenced by orders via [created_by]",
+                        "referenced by shift via [staff_id]",
+                        "and 2 more references");
+        assertThat(tables.getLast().abbreviateReasons().getLast())
+                .contains("selects nothing, because staff has no rule");
     }
 
     @ParameterizedTest

@@ -55,6 +55,12 @@ class DeclaredReferenceTest {
         assertThat(cluster.runCommand("explain", "--office", "SOUTH", "--table", "product", "--key", "2")
                         .requireSuccess())
                 .contains("note (3) through declared reference (subject_id)");
+        assertThat(cluster.runCommand("explain", "--office", "North", "--table", "customer", "--key", "aDA@EXAMPLE.com")
+                        .requireSuccess())
+                .contains("customer (Ada@example.com) is referenced by orders (1)");
+        assertThat(cluster.runCommand("explain", "--office", "North", "--table", "note", "--key", "2")
+                        .stdout())
+                .contains("when \"subject_type\" = 'Order'; its subject_id is 1 and subject_type is Product");
 
         fixture.commitSql("""
                 UPDATE note SET subject_type = CASE id WHEN 1 THEN 'Product' ELSE 'Order' END WHERE id <= 3;
