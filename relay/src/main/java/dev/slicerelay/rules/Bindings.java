@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,32 @@ record Bindings(
     boolean hasSourceKey(long tableId) {
         List<Integer> columnIds = keys.get(tableId);
         return columnIds != null && !columnIds.contains(SyntheticKey.COLUMN.id());
+    }
+
+    /** Returns whether the child columns of {@code key} referenced {@code parent} only through other columns. */
+    boolean hasOtherParentColumns(Reference key, SourceTable parent) {
+        List<Reference> earlierKeys = references.stream()
+                .filter(earlier -> earlier.childId() == key.childId()
+                        && earlier.parentId() == key.parentId()
+                        && earlier.childColumnIds().equals(key.childColumnIds()))
+                .toList();
+        return !earlierKeys.isEmpty()
+                && earlierKeys.stream()
+                        .noneMatch(earlier -> IntStream.range(
+                                        0, key.parentColumnIds().size())
+                                .allMatch(index -> isSuccessor(
+                                        parent.id(),
+                                        earlier.parentColumnIds().get(index),
+                                        parent.getColumn(key.parentColumnIds().get(index)))));
+    }
+
+    /** Returns whether {@code column} is the one with {@code columnId}, or has taken its name. */
+    private boolean isSuccessor(long tableId, int columnId, SourceColumn column) {
+        return column.id() == columnId
+                || identities.stream()
+                        .filter(table -> table.id() == tableId)
+                        .flatMap(table -> table.findColumn(columnId).stream())
+                        .anyMatch(earlier -> earlier.names().contains(column.name()));
     }
 
     String formatJson() {

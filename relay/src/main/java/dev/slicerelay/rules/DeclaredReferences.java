@@ -23,12 +23,14 @@ import java.util.stream.Stream;
  */
 final class DeclaredReferences {
     private final NameResolver resolver;
+    private final Bindings previous;
     /** Entries with the same ends are one reference, which a row holds if it passes any of their predicates. */
     private final Map<Reference, List<ReferenceEntry>> declarations = new LinkedHashMap<>();
 
     private final Map<Reference, Integer> unfollowedLines = new HashMap<>();
 
-    DeclaredReferences(NameResolver resolver) {
+    DeclaredReferences(NameResolver resolver, Bindings previous) {
+        this.previous = previous;
         this.resolver = resolver;
     }
 
@@ -105,6 +107,9 @@ final class DeclaredReferences {
                                 .map(Name::text)
                                 .collect(Collectors.joining(", ", "declared reference (", ")"));
                         Reference key = new Reference(name, child.id(), columnIds, parent.id(), parentColumnIds, true);
+                        if (entry.parentColumns().isEmpty()) {
+                            requireUnchangedDefaultKey(entry, parent, key);
+                        }
                         declarations
                                 .computeIfAbsent(
                                         declarations.keySet().stream()
@@ -123,8 +128,19 @@ final class DeclaredReferences {
                 .orElseThrow(() -> new RulesException(
                         entry.line(),
                         "table " + parent.getDisplayName()
-                                + " has no primary key; name a unique key under parent_columns"
+                                + " has no primary key; add one, or name a unique key under parent_columns"
                                 + resolver.getRerunHint()));
+    }
+
+    /** The children's values would match unrelated rows in another key, and so reach other offices. */
+    private void requireUnchangedDefaultKey(ReferenceEntry entry, SourceTable parent, Reference key) {
+        if (resolver.followsBindings() && previous.hasOtherParentColumns(key, parent)) {
+            throw new RulesException(
+                    entry.line(),
+                    "the key of table " + parent.getDisplayName() + " has changed to "
+                            + parent.getColumnNames(key.parentColumnIds()) + ", and the " + key.name()
+                            + " has no parent_columns; restore the key, or " + NameResolver.RERUN_INIT);
+        }
     }
 
     private void requireMatchingKey(ReferenceEntry entry, SourceTable parent, List<Integer> parentColumnIds) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.Schema;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class DeclaredReferencesTest {
@@ -82,6 +84,19 @@ final class DeclaredReferencesTest {
                 .containsExactly("declared reference (subject_id)");
         assertThatThrownBy(() -> recompileAfter("ALTER TABLE note DROP kind"))
                 .hasMessageContaining("has no column \"subject_type\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ADD PRIMARY KEY (branch_id)", "ALTER branch_id SET NOT NULL, ADD UNIQUE (branch_id)"})
+    void pausesWhenAnotherColumnBecomesTheDefaultParentColumn(String newKey) throws SQLException {
+        assertThatThrownBy(() -> recompileAfter("ALTER TABLE orders DROP CONSTRAINT orders_pkey, " + newKey))
+                .hasMessageContainingAll("line 6", "the key of table orders has changed to [branch_id]");
+        Schema schema = recompileAfter(
+                "ALTER TABLE orders DROP CONSTRAINT IF EXISTS orders_pkey; ALTER TABLE orders RENAME id TO old_id; ALTER TABLE orders ADD id bigint PRIMARY KEY");
+        ForeignKey key = schema.foreignKeys().getLast();
+        assertThat(schema.getTable(key.parentTable()).getColumns(key.parentColumns()))
+                .map(Column::name)
+                .containsExactly("id");
     }
 
     @Test
