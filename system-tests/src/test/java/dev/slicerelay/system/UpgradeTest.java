@@ -36,9 +36,20 @@ class UpgradeTest {
             INSERT INTO branch VALUES (1), (2), (3);
             INSERT INTO account
             SELECT n, 1 + n % 3, 'Account ' || n, n * 1.50, (SELECT string_agg(md5(n || '.' || part), '') FROM generate_series(1, 64) part)
-            FROM generate_series(0, 2999) n
+            FROM generate_series(0, 2999) n;
+            CREATE EXTENSION citext;
+            CREATE TABLE invoice (id integer PRIMARY KEY, account_id integer REFERENCES account, email citext, total money)
+                PARTITION BY RANGE (id);
+            CREATE TABLE first_invoice PARTITION OF invoice FOR VALUES FROM (0) TO (3);
+            CREATE TABLE other_invoice PARTITION OF invoice DEFAULT;
+            INSERT INTO invoice SELECT n, n, 'User' || n, n + 0.5 FROM generate_series(0, 59) n
             """;
-    private static final String RULES = "offices: branch\nrules:\n  - {table: account, office_column: branch_id}\n";
+    private static final String RULES = """
+            offices: branch
+            rules:
+              - {table: account, office_column: branch_id}
+              - {table: invoice, child_of: account}
+            """;
 
     @Test
     void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(@TempDir Path directory) throws IOException {
@@ -51,7 +62,7 @@ class UpgradeTest {
             List<TcpProxy> proxies = startOffices(cluster);
             List<OfficeProcess> offices = cluster.getOffices();
             for (OfficeProcess office : offices) {
-                office.getDatabase().execute("ALTER TABLE account ADD note text");
+                office.getDatabase().execute("ALTER TABLE account ADD note text CHECK (account.note <> '')");
                 office.getDatabase().execute("UPDATE account SET note = 'Local' WHERE id < 3");
                 office.getDatabase().execute("CREATE VIEW gold AS SELECT id FROM account WHERE tier = 'gold'");
                 office.getDatabase().execute("CREATE UNIQUE INDEX local_name ON account (name)");
@@ -73,6 +84,12 @@ class UpgradeTest {
                     .until(() -> offices.getFirst().readLog().contains("protocol version"));
             assertThat(offices.getFirst().getDatabase().queryLong("SELECT count(*) FROM account"))
                     .isEqualTo(1000);
+            Awaitility.await()
+                    .atMost(ClusterFixture.TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.runCommand("status").requireSuccess())
+                            .contains(
+                                    "2 needs upgrade",
+                                    "Offices 1, 2, 3: The office program that last connected is too old"));
             assertThat(cluster.findUnexpectedExits()).isEmpty();
             offices.forEach(NodeProcess::restart);
             cluster.waitForOffices(offices);
@@ -85,7 +102,7 @@ class UpgradeTest {
     private static void migrateSource(LocalCluster cluster) {
         String rules = cluster.runCommand("rules", "show").requireSuccess();
         assertThatThrownBy(() -> cluster.installRules("{offices: branch, rules: [{table: branch, all_offices: true}]}"))
-                .hasMessageContaining("remove 1 table from every office: account");
+                .hasMessageContaining("remove 2 tables from every office: account, invoice");
         cluster.installRules(rules);
     }
 
