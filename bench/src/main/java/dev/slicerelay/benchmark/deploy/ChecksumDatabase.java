@@ -1,5 +1,6 @@
 package dev.slicerelay.benchmark.deploy;
 
+import java.util.Set;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
@@ -120,16 +121,16 @@ final class ChecksumDatabase implements OfficeDatabase {
 
     @Override
     public Inspection openInspection(Schema inspectedSchema) {
-        if (rowCount > 0) {
-            throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
-        }
-        return new EmptyInspection();
+        return new EmptyInspection(inspectedSchema, checksums.keySet());
     }
 
-    /** A first load starts by inspecting the empty office. */
-    private static final class EmptyInspection implements Inspection {
+    /** The first load of a table starts by inspecting it. */
+    private record EmptyInspection(Schema schema, Set<String> loadedTables) implements Inspection {
         @Override
-        public void scanTable(int table, Consumer<Row> consumer) {}
+        public void scanTable(int table, Consumer<Row> consumer) {
+if (loadedTables.contains(schema.getTable(table).name())) {
+            throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
+        }}
 
         @Override
         public void close() {}
