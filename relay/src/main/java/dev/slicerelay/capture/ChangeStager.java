@@ -103,17 +103,24 @@ final class ChangeStager implements AutoCloseable {
                     table,
                     previous == SchemaDiff.ABSENT ? Optional.empty() : Optional.of(end.getTable(previous)),
                     target.getTable(table));
-            actions.forEach((relation, action) -> {
-                switch (action) {
+            for (Map.Entry<LeafRelation, LeafAction> action : actions.entrySet()) {
+                LeafRelation relation = action.getKey();
+                switch (action.getValue()) {
                     case LeafAction.Discard _ -> discarded.add(relation);
                     case LeafAction.Copy(String reason) -> reads.requireCopy(relation, reason);
                     case LeafAction.Decode(RecordLayouts layouts) -> decoded.put(relation, layouts);
                     case LeafAction.DecodeIfMoved(RecordLayouts layouts) -> {
                         decoded.put(relation, layouts);
-                        reads.requireProbe(relation, end.horizon().snapshot());
+                        if (!context.vacuums()
+                                .explainsNewFile(
+                                        connection,
+                                        relation.id(),
+                                        layouts.before().fileNode())) {
+                            reads.requireProbe(relation, end.horizon().snapshot());
+                        }
                     }
                 }
-            });
+            }
         }
 
         new JournalReader(context.source(), new RecordDecoder(definition.schema(), decoded), context.spillDirectory())

@@ -43,12 +43,12 @@ final class JournalMaintainer implements AutoCloseable {
     }
 
     void start() {
-        long periodMillis = Math.clamp(retention.toMillis() / 8, 1, MAX_PERIOD_MILLIS);
-        var _ = executor.scheduleWithFixedDelay(
-                () -> runTask(this::maintainJournal), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
-        long rotationMillis = getRotationIntervalMillis();
-        var _ = executor.scheduleWithFixedDelay(
-                () -> runTask(vacuum::vacuumTables), rotationMillis, rotationMillis, TimeUnit.MILLISECONDS);
+        scheduleTask(this::maintainJournal, Math.clamp(retention.toMillis() / 8, 1, MAX_PERIOD_MILLIS));
+        scheduleTask(vacuum::vacuumTables, getRotationIntervalMillis());
+    }
+
+    void scheduleTask(Task task, long periodMillis) {
+        var _ = executor.scheduleWithFixedDelay(() -> runTask(task), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     }
 
     private long getRotationIntervalMillis() {

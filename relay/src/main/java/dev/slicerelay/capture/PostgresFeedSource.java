@@ -32,10 +32,13 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     /** Short, so that the feed reports what it waits for and notices when it is closed. */
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final long VACUUM_POLL_MILLIS = 2_000;
+
     private final Source source;
     private final Options options;
     private final JournalLease lease;
     private final JournalMaintainer maintainer;
+    private final FullVacuums vacuums = new FullVacuums();
     private final TriggerUpgrader triggerUpgrader;
     private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
     private volatile boolean isClosed;
@@ -70,17 +73,20 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         context = new ReadContext(
                 source,
                 options.spillDirectory(),
+                vacuums,
                 new CopyPreemptions(retryLimit, lease::beginCopy, lockWaitListener),
                 this::recordProgress);
         backgroundContext = new ReadContext(
                 source,
                 options.spillDirectory(),
+                vacuums,
                 new CopyPreemptions(retryLimit, () -> {}, _ -> {}),
                 this::requireOpen);
     }
 
     public void startMaintenance() {
         maintainer.start();
+        maintainer.scheduleTask(vacuums::observeVacuums, VACUUM_POLL_MILLIS);
         triggerUpgrader.start();
     }
 

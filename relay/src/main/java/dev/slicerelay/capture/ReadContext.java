@@ -9,4 +9,9 @@ import java.util.concurrent.CancellationException;
  *
  * @param cancellationCheck throws {@link CancellationException} once the feed is closed
  */
-record ReadContext(Source source, Path spillDirectory, CopyPreemptions preemptions, Runnable cancellationCheck) {}
+record ReadContext(
+        Source source,
+        Path spillDirectory,
+        FullVacuums vacuums,
+        CopyPreemptions preemptions,
+        Runnable cancellationCheck) {}

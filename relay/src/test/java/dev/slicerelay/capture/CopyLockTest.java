@@ -8,7 +8,10 @@ import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,40 @@ class CopyLockTest {
             assertThat(feed.getRows("second")).containsExactly("2");
             Sql.executeScript(job, "COMMIT");
             feed.assertCopies("second");
+        }
+    }
+
+    @Test
+    void observedVacuumNeedsNoLockAfterItsCommit() throws SQLException {
+        database.execute("""
+                CREATE FUNCTION await_lock(id integer) RETURNS integer IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN id; END';
+                CREATE INDEX ON first (await_lock(id))""");
+        try (TestFeed feed = new TestFeed(database, Duration.ofSeconds(24));
+                Connection job = database.connect()) {
+            feed.assertCopies("rebuild");
+            Sql.executeScript(job, "SELECT pg_advisory_lock(1)");
+            CompletableFuture<?> vacuum = CompletableFuture.runAsync(() -> database.execute("VACUUM FULL first"));
+            TestFeed.waitUntil(() -> database.queryLong("SELECT count(relid) FROM pg_stat_progress_cluster") == 1);
+            // The thread that renews the lease looks for vacuums more often.
+            Set<String> leaseVersions = new HashSet<>();
+            TestFeed.waitUntil(
+                    () -> leaseVersions.addAll(database.queryRows("SELECT xmin FROM slicerelay.journal_lease"))
+                            && leaseVersions.size() > 2);
+
+            CompletableFuture<Boolean> resumed = feed.suspendFeed();
+            try {
+                Sql.executeScript(job, "SELECT pg_advisory_unlock(1)");
+                vacuum.join();
+                database.execute("INSERT INTO second VALUES (1)");
+                Sql.executeScript(job, "BEGIN; TRUNCATE first");
+            } finally {
+                resumed.complete(true);
+            }
+            feed.awaitConfirmation();
+            assertThat(feed.getRows("second")).hasSize(2);
+            Sql.executeScript(job, "COMMIT");
+            feed.assertCopies("first");
         }
     }
 

@@ -166,14 +166,7 @@ class DdlFuzzTest {
 
         private void suspendFeed() {
             if (!isConcurrent) {
-                CompletableFuture<Boolean> suspended = new CompletableFuture<>();
-                CompletableFuture<Boolean> nextResumed = new CompletableFuture<>();
-                resumed = nextResumed;
-                feed.sink.setConfirmationHook(() -> {
-                    suspended.complete(true);
-                    nextResumed.join();
-                });
-                TestFeed.waitUntil(suspended::isDone);
+                resumed = feed.suspendFeed();
             }
         }
 

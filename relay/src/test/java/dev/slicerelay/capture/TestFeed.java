@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
@@ -172,6 +173,18 @@ final class TestFeed implements AutoCloseable {
 
     void markDurable(Position position) {
         feed.getFeed().setDurablePosition(position);
+    }
+
+    /** Blocks the capture thread between two polls, until the result is completed. */
+    CompletableFuture<Boolean> suspendFeed() {
+        CompletableFuture<Boolean> suspended = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        sink.setConfirmationHook(() -> {
+            suspended.complete(true);
+            resumed.join();
+        });
+        waitUntil(suspended::isDone);
+        return resumed;
     }
 
     void stopFeed() {
