@@ -22,6 +22,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Definition changes without a rebuild](definition-changes.md)
 - [Changing the key graph from stored rows](incremental-key-graph.md)
 - [Names, swaps and records in doubt](names.md)
+- [Catalog changes without a copy](catalog-decisions.md)
 
 ## Relay
 
