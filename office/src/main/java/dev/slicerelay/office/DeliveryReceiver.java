@@ -114,34 +114,18 @@ final class DeliveryReceiver {
         Executor executor = environment.applyExecutor();
         if (streaming != null) {
             streaming.onChunkSpooled();
-        } else if (executor != null && !hasPartialChunk && (mayStream(current.begin()) || mayPrepare(current))) {
+        } else if (executor != null && !hasPartialChunk && mayStream(current.begin())) {
             long remainingMillis = current.estimateRemainingMillis(lastChunkMillis, spool.getRowCount());
             if (StreamingApply.shouldStart(remainingMillis, current.begin().expectedRowCount())) {
                 spool.moveToDisk();
                 StreamingApply apply = new StreamingApply(database, spool);
-                executor.execute(createTransaction(apply, current));
+                executor.execute(wrapInTurn(
+                        current.begin().expectedRowCount(),
+                        apply::isCancelled,
+                        () -> apply.runTransaction(current.schema(), current.begin())));
                 streaming = apply;
             }
         }
-    }
-
-    private Runnable createTransaction(StreamingApply apply, Reception current) {
-        if (mayStream(current.begin())) {
-            return wrapInTurn(
-                    current.begin().expectedRowCount(),
-                    apply::isCancelled,
-                    () -> apply.runTransaction(current.schema(), current.begin()));
-        }
-        MachineQueue queue = environment.queue();
-        return () -> apply.runDeferredTransaction(
-                current.schema(), current.begin(), () -> queue == null ? null : queue.acquireTurn(apply::isCancelled));
-    }
-
-    /** A page merge sorts its index entries without the write lock. First loads are too large to do that all at once. */
-    private boolean mayPrepare(Reception current) {
-        return spool.isOnDisk()
-                && spool.getRowCount() - spool.getDeletedRowCount() >= MIN_QUEUED_ROW_COUNT
-                && current.schema().equals(database.getSchema());
     }
 
     private Message.Chunk completeChunk(Schema schema, Message.Chunk chunk) {

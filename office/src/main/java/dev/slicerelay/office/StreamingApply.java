@@ -8,12 +8,9 @@ import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
-import java.io.Closeable;
-import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +35,6 @@ final class StreamingApply implements StoredChunks {
     private final Spool spool;
     private final CompletableFuture<Boolean> committed = new CompletableFuture<>();
 
-    /** Null if the transaction may lock the database while chunks arrive. Only the other thread uses it and {@link #turn}. */
-    private @Nullable Supplier<@Nullable Closeable> pendingTurn;
-
-    private @Nullable Closeable turn;
     // Guarded by this.
     private int chunkCount;
     private @Nullable Position target;
@@ -90,40 +83,15 @@ final class StreamingApply implements StoredChunks {
         committed.join();
     }
 
-    /** As {@link #runTransaction}, but takes the write lock only after the last chunk, and after a turn from {@code turnSupplier}. */
-    void runDeferredTransaction(Schema schema, Message.Begin begin, Supplier<@Nullable Closeable> turnSupplier) {
-        pendingTurn = turnSupplier;
-        runTransaction(schema, begin);
-    }
-
-    @Override
-    public void awaitWriteTurn() {
-        if (pendingTurn != null) {
-            awaitChunk(Integer.MAX_VALUE);
-            turn = pendingTurn.get();
-            pendingTurn = null;
-        }
-    }
-
-    private void releaseTurn() {
-        try (Closeable _ = turn) {
-            turn = null;
-        } catch (IOException e) {
-            LOG.debug("Cannot end a turn", e);
-        }
-    }
-
     /** Runs on the other thread. */
     void runTransaction(Schema schema, Message.Begin begin) {
-        boolean isCommitted = false;
         try {
             database.applyDelivery(schema, begin.from(), this::getTarget, this, begin.expectedRowCount());
-            isCommitted = true;
+            committed.complete(true);
         } catch (RuntimeException e) {
             LOG.debug("Rolled back a delivery that was still arriving", e);
         } finally {
-            releaseTurn();
-            committed.complete(isCommitted);
+            committed.complete(false);
         }
     }
 

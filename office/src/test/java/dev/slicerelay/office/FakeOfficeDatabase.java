@@ -5,7 +5,6 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import java.util.ArrayList;
@@ -64,9 +63,6 @@ final class FakeOfficeDatabase implements OfficeDatabase {
             Iterable<Message.Chunk> chunks,
             long expectedRowCount) {
         throwFailure();
-        if (chunks instanceof StoredChunks stored) {
-            stored.awaitWriteTurn();
-        }
         transactionCount++;
         List<Message.Chunk> uncommitted = new ArrayList<>();
         chunks.forEach(uncommitted::add);

@@ -2,7 +2,6 @@ package dev.slicerelay.office;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.model.Column;
@@ -370,31 +369,6 @@ class OfficeSessionTest {
         receiveHalfOfDelivery(FIRST, 2_000_000);
         assertThat(applyThreads).hasSize(1);
         session.close();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void preparedDeliveryLocksTheDatabaseOnlyAfterItsCommitMessage(boolean isCommitted) {
-        database.blocksLocalWriters = true;
-        reconnectSession();
-        receiveHalfOfDelivery(Position.NONE, 2);
-        receiveMessages(new Message.Commit(FIRST));
-        receiveMessages(new Message.Begin(FIRST, 5, 0, 40_000));
-        advanceClock(1_000);
-        for (int index = 0; index < 5; index++) {
-            receiveMessages(new Message.Chunk(0, Operation.INSERT, null, 4_000, LARGE_INSERTS.payload()));
-        }
-        await().until(() -> applyThreads.getFirst().getState() == Thread.State.WAITING);
-        assertThat(database.transactionCount).isOne();
-
-        if (isCommitted) {
-            receiveMessages(new Message.Commit(FIRST));
-        } else {
-            session.onDisconnected();
-        }
-
-        assertThat(database.transactionCount).isEqualTo(isCommitted ? 2 : 1);
-        queue.runInTurn(() -> fail("the turn was not released"), () -> {});
     }
 
     private void receiveHalfOfDelivery(Position from, int rowCount) {

@@ -1,6 +1,5 @@
 package dev.slicerelay.office.apply;
 
-import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,11 +90,6 @@ public final class MachineQueue {
     /** Runs {@code action} in a turn, or without one after the timeout or once {@code isCancelled} returns true. */
     public void runInTurn(BooleanSupplier isCancelled, Runnable action) {
         runInTurn(turnCount, isCancelled, action);
-    }
-
-    /** As {@link #runInTurn}, but the turn lasts until the caller closes the result, which is null if the queue is unavailable. */
-    public @Nullable Closeable acquireTurn(BooleanSupplier isCancelled) {
-        return awaitTurn(turnCount, isCancelled);
     }
 
     /** Waits only for other actions with priority. It occupies two ordinary turns if they are free, so that fewer others compete. */

@@ -6,7 +6,4 @@ import dev.slicerelay.protocol.Message.Chunk;
 public interface StoredChunks extends Iterable<Chunk> {
     /** Reads the chunk at {@code index}, which an iterator must have returned. */
     Chunk readChunk(int index);
-
-    /** Blocks until the delivery may take the write lock. Until then the chunks may be read, and may still be arriving. */
-    default void awaitWriteTurn() {}
 }

@@ -6,7 +6,6 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.Transactions.ForeignKeys;
@@ -198,17 +197,13 @@ final class DatabaseWriter implements AutoCloseable {
         }
         TransactionWork work = new TransactionWork(
                 schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);
-        ApplyStrategy.Sql strategy =
-                switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
-                    case ApplyStrategy.Sql sql -> sql;
-                    case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) ->
-                        tryMerge(work, chunks, expectedRowCount) ? null : fallback;
-                };
-        if (strategy != null) {
-            if (chunks instanceof StoredChunks stored) {
-                stored.awaitWriteTurn();
+        switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
+            case ApplyStrategy.Sql strategy -> runWork(work, strategy);
+            case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {
+                if (!tryMerge(work, chunks, expectedRowCount)) {
+                    runWork(work, fallback);
+                }
             }
-            runWork(work, strategy);
         }
     }
 

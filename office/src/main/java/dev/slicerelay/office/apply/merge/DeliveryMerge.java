@@ -79,9 +79,6 @@ final class DeliveryMerge {
         for (ChunkConverter converter : converters.values()) {
             converter.getMerge().sortChanges();
         }
-        if (chunks instanceof StoredChunks stored) {
-            stored.awaitWriteTurn();
-        }
     }
 
     private TableName getTableName(int table) {

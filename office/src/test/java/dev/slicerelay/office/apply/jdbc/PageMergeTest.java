@@ -1,18 +1,14 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.slicerelay.office.apply.StoredChunks;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Message;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,36 +119,6 @@ class PageMergeTest {
         assertThat(office.findMergeWarning().orElseThrow()).contains("schema");
         assertThat(office.queryRows("SELECT id FROM product INDEXED BY by_name WHERE name = 'file'"))
                 .containsExactly("3");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"SELECT 1", "CREATE TRIGGER audit AFTER INSERT ON kind BEGIN SELECT 1; END"})
-    void writeTurnPrecedesTheMergeAndItsFallback(String statement) throws SQLException {
-        loadShop();
-        office.executeSql(statement, "BEGIN IMMEDIATE");
-        List<Message.Chunk> chunks = office.encodeChanges(List.of("+kind|2|paint|null"));
-        StoredChunks cancelledChunks = new StoredChunks() {
-            @Override
-            public Iterator<Message.Chunk> iterator() {
-                return chunks.iterator();
-            }
-
-            @Override
-            public Message.Chunk readChunk(int index) {
-                return chunks.get(index);
-            }
-
-            @Override
-            public void awaitWriteTurn() {
-                throw new CancellationException();
-            }
-        };
-
-        assertThatThrownBy(() -> office.deliverChunks(cancelledChunks)).isInstanceOf(CancellationException.class);
-
-        office.executeSql("COMMIT");
-        office.deliverChunks(chunks);
-        assertThat(office.queryRows("SELECT name FROM kind WHERE id = 2")).containsExactly("paint");
     }
 
     private static Iterable<Message.Chunk> runBeforeReading(List<Message.Chunk> chunks, SqlAction action) {
