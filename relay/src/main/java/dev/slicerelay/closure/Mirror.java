@@ -210,7 +210,17 @@ public final class Mirror implements Slices, AutoCloseable {
         requireChangeable(next, "changeDefinition");
         state = State.WRITING;
         acceptsPendingRows = false;
+        boolean addsOfficesTable =
+                next.officesTableReplicated() && !getDefinition().officesTableReplicated();
         runWrite(() -> graph.activateDefinition(next));
+        if (addsOfficesTable) {
+            // It is new to offices, which may have the rows of another table under its name.
+            getTables()
+                    .get(next.officesTable())
+                    .rows
+                    .layoutHistory
+                    .recordCreation(getPosition().horizon() + 1);
+        }
         writer = new BatchWriter(getTables(), storage.getWorkers());
         getTables().stream()
                 .filter(table -> !table.isPublished())
