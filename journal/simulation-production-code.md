@@ -30,6 +30,7 @@ with 500 seeds or more. Time windows, keyless tables, pauses and PostgreSQL offi
 | 2 of 4,000 | An office that was created while a new table was pending never got that table's rows (P3, P4). No audit would have repaired it. | New offices are resolved in pending tables too. |
 | 1 of 10,000 | The source was restored to a horizon between a relay's and that of its copy of a new table. The relay compared only horizon numbers, and activated the abandoned rows. | The copy must end at the activation's position. |
 | 1 of 10,000 | A migration edited `sqlite_schema` and was rolled back. Local DDL then reached the same schema version, so the office kept the abandoned schema. In `MigrationRollbackTest` that corrupts the file. | The schema is reloaded after a rollback. |
+| 1 of 10,000 | The offices table became replicated and took the name of a removed table. The store already had it, so it was not compared, and a dark office kept the other table's rows. | It counts as a new table. |
 
 The bug with the new office was rare because nearly all offices existed at the first horizon. Now 30% of the seeds start without half of them.
 
@@ -37,6 +38,12 @@ Most early failures were wrong guesses in the checker. A held row may have an ol
 in a resumed transfer. A declared parent may appear only in a transfer's appended part. A table that returns keeps its refused
 deletes, and one that takes another's name inherits its rows. An erasure ends an open audit with an error and a reconnect,
 which the checker accepts.
+
+## Runs
+
+Seeds 0 to 9,999 ran at "Reload SQLite's schema after a rollback", in under seven minutes on 40 cores, and 25 failed. One was the last
+bug above. The others were errors of the checker: 21 after a restore had undone an acceptance, and 3 with rows that a removed table
+retained. Those 25 pass after the fixes; the whole range was not run again.
 
 ## Planted bugs
 

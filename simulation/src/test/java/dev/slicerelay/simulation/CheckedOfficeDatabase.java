@@ -119,7 +119,8 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
             long expectedRowCount) {
         assertThat(from).isEqualTo(state.position());
         boolean fails = environment.shouldInjectFault(2);
-        boolean hasConstraints = localProgram.hasConstraints();
+        // The remaining rows of a table that is no longer replicated retain their parents too.
+        boolean hasConstraints = localProgram.hasConstraints() || hasStaleRows();
         try {
             getDatabase()
                     .applyDelivery(

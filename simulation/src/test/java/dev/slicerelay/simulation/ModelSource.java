@@ -44,6 +44,7 @@ final class ModelSource {
     private ModelCatalog catalog;
     private History history = new History(Map.of(), 0);
     private long epoch;
+    private long lastAcceptanceMicros;
     private long prunedHorizon;
 
     ModelSource(Environment environment, int maxOffices, int maxRows) {
@@ -214,7 +215,13 @@ final class ModelSource {
         commitTransaction(1);
     }
 
+    /** Returns whether an operator has accepted a history since {@code position}, even if a restore has undone that. */
+    boolean wasAcceptedSince(Position position) {
+        return position.createdMicros() <= lastAcceptanceMicros;
+    }
+
     void acceptHistory() {
+        lastAcceptanceMicros = getMicros();
         acceptanceMicros.add(getMicros());
         history = new History(history.lastHorizons(), getMicros());
     }

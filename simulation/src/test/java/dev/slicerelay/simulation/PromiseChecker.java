@@ -160,7 +160,7 @@ final class PromiseChecker {
         requirePromise(
                 isForward
                         || (!source.getHistory().containsPosition(from.position)
-                                && source.getHistory().supersedesPosition(from.position)),
+                                && source.wasAcceptedSince(from.position)),
                 () -> "P2: went from " + from.position + " to " + to.position);
         environment.recordCoverageIf(!isForward, CoveragePoint.ACCEPTED_HISTORY_DELIVERED);
         environment.recordCoverageIf(
