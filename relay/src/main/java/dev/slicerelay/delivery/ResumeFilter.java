@@ -50,7 +50,7 @@ final class ResumeFilter {
         }
         Table table = ledger.getSchema().getTable(group.table());
         RowReader reader = new RowReader(table.columns());
-        List<RowGroup.Reference> references = group.readReferences(firstRow, 1);
+        List<RowGroup.Reference> references = group.readReferences(firstRow);
         List<RowGroup.Entry> kept = new ArrayList<>();
         RoaringBitmap omittedRows = new RoaringBitmap();
         for (int index = 0; index < entries.size(); index++) {

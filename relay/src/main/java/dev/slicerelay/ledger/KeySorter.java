@@ -73,7 +73,7 @@ final class KeySorter {
             synchronized (this) {
                 group = groups.apply(index);
             }
-            group.readReferences(0, 1).forEach(reference -> rows.add(readSortKey(reference, encoder)));
+            group.readReferences(0).forEach(reference -> rows.add(readSortKey(reference, encoder)));
         }
         Collections.sort(rows);
         return new Run(rows, storage);

@@ -17,18 +17,16 @@ import java.util.Optional;
  */
 record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, ByteBuffer data) implements RowGroup {
     @Override
-    public List<Reference> readReferences(int firstRow, int stride) {
+    public List<Reference> readReferences(int firstRow) {
         ByteReader input = new ByteReader(data.array());
-        List<Reference> references = new ArrayList<>(Math.ceilDiv(rowCount, stride));
+        List<Reference> references = new ArrayList<>(rowCount - firstRow);
         long address = RowImages.ABSENT;
-        int nextRow = firstRow;
-        for (int row = 0; nextRow < rowCount; row++) {
+        for (int row = 0; row < rowCount; row++) {
             byte[] key = byKey ? input.readBytes() : null;
             address += byKey ? 0 : input.readSigned();
             long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
-            if (row == nextRow) {
+            if (row >= firstRow) {
                 references.add(new Reference(key, address, oldAddress));
-                nextRow += stride;
             }
         }
         return references;

@@ -40,8 +40,8 @@ public sealed interface RowGroup permits ListedGroup, SelectedGroup {
 
     int rowCount();
 
-    /** Returns the row at {@code firstRow} and every {@code stride}th one after it. */
-    List<Reference> readReferences(int firstRow, int stride);
+    /** Returns the rows from {@code firstRow} on. */
+    List<Reference> readReferences(int firstRow);
 
     /** Returns the stored size of the versions of the row at {@code rowIndex}, or 0 if the group has no large rows. */
     int getStoredBytes(RowImages images, int rowIndex);
@@ -58,7 +58,7 @@ public sealed interface RowGroup permits ListedGroup, SelectedGroup {
         RowReader reader = new RowReader(definition.columns());
         List<Entry> entries = new ArrayList<>(rowCount() - firstRow);
         long byteCount = 0;
-        for (Reference row : readReferences(firstRow, 1)) {
+        for (Reference row : readReferences(firstRow)) {
             if (!entries.isEmpty() && !byKey() && row.getStoredBytes(images) > maxBytes) {
                 break;
             }

@@ -57,11 +57,11 @@ record SelectedGroup(SharedRows rows, Operation operation, int firstRank, BitSet
     }
 
     @Override
-    public List<Reference> readReferences(int firstRow, int stride) {
+    public List<Reference> readReferences(int firstRow) {
         SortedEntries entries = rows.getEntries();
         int[] list = listRanks();
         List<Reference> references = new ArrayList<>();
-        for (int row = firstRow; row < list.length; row += stride) {
+        for (int row = firstRow; row < list.length; row++) {
             long oldAddress = operation == Operation.UPDATE ? entries.getOldAddress(list[row]) : RowImages.ABSENT;
             references.add(new Reference(null, entries.getAddress(list[row]), oldAddress));
         }

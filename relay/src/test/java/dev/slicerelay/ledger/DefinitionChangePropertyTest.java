@@ -317,7 +317,7 @@ class DefinitionChangePropertyTest {
 
     /** Also asserts that the office gets no value from outside its slice, and no key that it does not hold. */
     private void applyGroup(RowGroup group, Map<RowKey, String> heldRows, Map<RowKey, String> expectedRows) {
-        for (RowGroup.Reference row : group.readReferences(0, 1)) {
+        for (RowGroup.Reference row : group.readReferences(0)) {
             byte[] keyBytes = row.key();
             RowKey key = keyBytes != null
                     ? RowKey.fromKey(group.table(), keyBytes)
