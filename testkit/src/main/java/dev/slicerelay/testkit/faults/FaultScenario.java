@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A scenario directory, in the format that docs/testing.md describes. */
+/** A scenario directory, in the format that docs/internals/testing.md describes. */
 record FaultScenario(Path directory, ScenarioManifest manifest) {
     /** The contents of {@code scenario.yaml}. */
     record ScenarioManifest(

@@ -20,7 +20,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a delivery to a SQLite database by merging its sorted rows into the pages of the b-trees (docs/page-merge.md). The result
+ * Applies a delivery to a SQLite database by merging its sorted rows into the pages of the b-trees (docs/internals/page-merge.md). The result
  * equals that of SQL. On any doubt the merge commits nothing and is declined. Not thread-safe.
  */
 public final class PageMerger {
