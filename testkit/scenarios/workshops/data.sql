@@ -1,0 +1,11 @@
+INSERT INTO workshop SELECT generate_series(1, 7);
+INSERT INTO supplier SELECT n, md5(n::text) FROM generate_series(1, 40) n;
+INSERT INTO part SELECT n, 'P' || n, pick_id(40), 'excluded-' || n FROM generate_series(1, 200) n;
+INSERT INTO price_list SELECT n, 0 FROM generate_series(1, 6) n;
+INSERT INTO price SELECT price_list.id, part.id, pick_id(1000) FROM price_list, part WHERE random() < 0.4;
+INSERT INTO subscription SELECT n, 1 + n % 6, pick_id(6) FROM generate_series(1, 12) n;
+INSERT INTO card SELECT n, 'excluded-' || n FROM generate_series(1, 5) n;
+INSERT INTO customer SELECT n, pick_id(7), NULL, pick_id(5), n, 1, md5(n::text) FROM generate_series(1, 120) n;
+SELECT write_job(n), write_remark(n) FROM generate_series(1, 200) n;
+SELECT write_events(200);
+INSERT INTO job_part SELECT pick_id(220), 'P' || pick_id(220), 1 FROM generate_series(1, 200);
