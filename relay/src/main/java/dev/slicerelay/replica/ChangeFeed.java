@@ -54,7 +54,7 @@ public final class ChangeFeed implements AutoCloseable {
         this.sink = sink;
         this.nanoClock = nanoClock;
         this.background = background;
-        failures = new FeedFailureReporter(sink, source, nanoClock);
+        failures = new FeedFailureReporter(sink::reportBlocked, source::setBlocked, nanoClock);
     }
 
     /**

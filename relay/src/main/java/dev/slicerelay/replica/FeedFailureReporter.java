@@ -1,12 +1,11 @@
 package dev.slicerelay.replica;
 
-import dev.slicerelay.capture.ChangeSink;
-import dev.slicerelay.capture.FeedSource;
 import dev.slicerelay.capture.Retries;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,19 +23,20 @@ final class FeedFailureReporter {
 
     private static final int MAX_FAILURE_DELAY_SECONDS = 15;
 
-    private final ChangeSink sink;
-    private final FeedSource source;
+    private final Consumer<String> reportBlocked;
+    private final Consumer<Boolean> setSourceBlocked;
     private final LongSupplier nanoClock;
     private String lastFailure = "";
     private String lastBlockedReason = "";
     private int copyFailureCount;
     private long lastFailureHorizon;
+    private boolean isLosingRaces;
     private long firstFailureNanos;
 
-    FeedFailureReporter(ChangeSink sink, FeedSource source, LongSupplier nanoClock) {
+    FeedFailureReporter(Consumer<String> reportBlocked, Consumer<Boolean> setSourceBlocked, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        this.sink = sink;
-        this.source = source;
+        this.reportBlocked = reportBlocked;
+        this.setSourceBlocked = setSourceBlocked;
     }
 
     /** States that the sink is current at {@code horizon}. */
@@ -46,7 +46,8 @@ final class FeedFailureReporter {
             lastFailure = "";
             lastBlockedReason = "";
             copyFailureCount = 0;
-            source.setBlocked(false);
+            isLosingRaces = false;
+            setSourceBlocked.accept(false);
         }
     }
 
@@ -60,9 +61,10 @@ final class FeedFailureReporter {
                                 ? ""
                                 : ": " + failure.getCause().getMessage());
         boolean repeated = message.equals(lastFailure);
-        if (!repeated || reachedHorizon != lastFailureHorizon) {
+        if (!isLosingRaces || reachedHorizon != lastFailureHorizon) {
             firstFailureNanos = nanoClock.getAsLong();
         }
+        isLosingRaces = failure instanceof SQLException error && Retries.isLostRace(error);
         lastFailure = message;
         lastFailureHorizon = reachedHorizon;
         if (failure instanceof SQLException error && Source.isConnectionFailure(error)) {
@@ -71,9 +73,7 @@ final class FeedFailureReporter {
             }
             return RECONNECT_DELAY;
         }
-        if (nanoClock.getAsLong() - firstFailureNanos < LOST_RACE_TIMEOUT.toNanos()
-                && failure instanceof SQLException error
-                && Retries.isLostRace(error)) {
+        if (isLosingRaces && nanoClock.getAsLong() - firstFailureNanos < LOST_RACE_TIMEOUT.toNanos()) {
             LOG.info("Retrying, because {}", message);
             return RECONNECT_DELAY;
         }
@@ -88,8 +88,8 @@ final class FeedFailureReporter {
             lastBlockedReason = message;
             LOG.atWarn().setCause(fromSource ? null : failure).log("Capture is blocked: {}", message);
         }
-        sink.reportBlocked(message);
-        source.setBlocked(failure instanceof ConfigurationException);
+        reportBlocked.accept(message);
+        setSourceBlocked.accept(failure instanceof ConfigurationException);
         // Each retry after a failure of the sink or an unreadable row copies the source again.
         return fromSource && !(failure instanceof SQLException error && Source.isDataError(error))
                 ? BLOCKED_DELAY
