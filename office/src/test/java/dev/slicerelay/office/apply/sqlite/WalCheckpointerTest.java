@@ -116,7 +116,9 @@ class WalCheckpointerTest {
                 .until(log.files().getWalIndex()::isRestartPossible);
         commitContent(20);
 
+        long salt = log.files().getWalIndex().readHeader().getSalt();
         commitInAnotherProcess();
+        assertThat(log.files().getWalIndex().readHeader().getSalt()).isEqualTo(salt);
         assertThat(log.files().getWalIndex().readHeader().getCheckpointedFrameCount())
                 .isZero();
         isMachineContended.set(false);
