@@ -16,11 +16,18 @@ A mistaken DELETE emptied every price list within four seconds, a truncated rule
 | Read the pauses with every horizon | One more statement, up to 66 times a second | Exact, but on the critical path |
 | Make a pause part of the catalog checksum | One compilation of the rules for each pause and relay | Chosen |
 
-No horizon can follow a changed checksum without a new catalog state, and a relay reads the pauses before it applies such a
-horizon. A session checks the pause after it has planned a delivery, so the order of the two reads is enough.
+No horizon can follow a changed checksum without a new catalog state, and that state stores the pauses. A session checks the pause after it has planned a delivery, so the order of the two reads is enough.
 
 A resumed office is always caught up to the head. The live path ends a delivery at a large batch, and would have sent
 a mistaken DELETE before its correction.
+
+The first design handled the start of a pause and guessed wrong about its end. A review reproduced two ways to deliver a change that
+had been undone before `resume`:
+
+| First design | Failure | Now |
+|---|---|---|
+| A relay reads the source's current pauses before each new catalog state | A relay that lags reads the resume, and then applies the mistake | It follows the pauses of its own horizon. A pause precedes its batch, and a resume follows it, because that batch may hold the correction. |
+| A session remembers that it found its office paused | One that awaits an acknowledgement throughout the pause never looks. It deleted 6,000 of 6,000 restored rows. | The relay keeps the horizon of each resume, and no delivery ends before it |
 
 ## Removal limits
 

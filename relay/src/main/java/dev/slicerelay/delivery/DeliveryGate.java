@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** Applies the relay's {@link DeliveryPolicy} to one session. */
 final class DeliveryGate {
     private final String officeId;
-    private final Supplier<DeliveryPolicy> policy;
+    private final Supplier<PolicyState> policyState;
     private final SessionObserver observer;
 
     /** False for a suspended token, whose session cannot pause the office that now has its id. */
@@ -28,21 +28,26 @@ final class DeliveryGate {
     /** The net number of rows that a transfer removes from a table with a limit. */
     private record Removal(int table, long rowCount, double maxPercent) {}
 
-    DeliveryGate(String officeId, Supplier<DeliveryPolicy> policy, SessionObserver observer, boolean limitsRemovals) {
+    DeliveryGate(String officeId, Supplier<PolicyState> policyState, SessionObserver observer, boolean limitsRemovals) {
         this.officeId = officeId;
-        this.policy = policy;
+        this.policyState = policyState;
         this.observer = observer;
         this.limitsRemovals = limitsRemovals;
     }
 
     /** A pause reaches the relay before any later commit, so a plan may be sent if this returns false after it was made. */
     boolean isPaused() {
-        return removalRefused || policy.get().getPause(officeId).paused();
+        return removalRefused || policyState.get().policy().getPause(officeId).paused();
+    }
+
+    /** Returns the horizon before which no delivery may end. The call must follow one of {@link #isPaused}. */
+    long getResumeHorizon() {
+        return policyState.get().getResumeHorizon(officeId);
     }
 
     /** Returns whether a removal has paused the office at {@code position} before, so that no limit applies from there. */
     boolean isExempt(Position position) {
-        return policy.get().getPause(officeId).exemptHorizon() == position.horizon();
+        return policyState.get().policy().getPause(officeId).exemptHorizon() == position.horizon();
     }
 
     /** Returns whether {@link #checkRemovals} must precede the next step of {@code transfer}. */
@@ -79,7 +84,7 @@ final class DeliveryGate {
     }
 
     private List<Removal> listRemovals(Transfer transfer) {
-        Map<Long, Double> limits = policy.get().maxRemovalPercents();
+        Map<Long, Double> limits = policyState.get().policy().maxRemovalPercents();
         if (limits.isEmpty() || !limitsRemovals || isExempt(transfer.getFrom())) {
             return List.of();
         }

@@ -57,6 +57,7 @@ public final class DeliveryHub implements SessionAcceptor {
     /** Ends all sessions. Called by the capture thread, or after it has stopped. */
     public void detachLedger(String detail) {
         readiness.detachLedger();
+        loopFactory.clearResumeHorizons();
         Message.Rejection.Reason reason = Message.Rejection.Reason.UNAVAILABLE;
         sessions.values().forEach(session -> session.terminate(reason, detail));
         suspendedSessions.values().forEach(session -> session.terminate(reason, detail));
@@ -94,8 +95,8 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     /** See {@link dev.slicerelay.capture.ChangeSink#applyPolicy}. A resumed session continues with its next heartbeat. */
-    public void setPolicy(DeliveryPolicy policy) {
-        loopFactory.setPolicy(policy);
+    public void setPolicy(DeliveryPolicy policy, long headHorizon) {
+        loopFactory.setPolicy(policy, headHorizon);
     }
 
     /** Wakes the sessions that wait for a new horizon. */

@@ -94,9 +94,6 @@ final class DeliveryLoop {
     /** The throttle of this connection's last transfer. */
     private @Nullable TransferThrottle throttle;
 
-    /** Whether the next delivery must reach the head, so that it omits the changes that were undone during a pause. */
-    private boolean wasPaused;
-
     private boolean pollPending;
     private long lastCommitNanos;
     private long sentRowCount;
@@ -222,7 +219,6 @@ final class DeliveryLoop {
             return;
         }
         if (gate.isPaused()) {
-            wasPaused = true;
             // A session that is still connecting is not published.
             phase = Phase.CATCHING_UP;
             auditor.failQueuedRequests("is paused");
@@ -261,7 +257,6 @@ final class DeliveryLoop {
             auditor.onReconciled(comparedAllTables);
         }
         schema = schema.withCommit(report);
-        wasPaused = false;
         pacer.onDeliveryAcknowledged(runtime.getNanos());
         position = report.position();
         positionUsable &= !position.equals(Position.NONE);
@@ -343,7 +338,7 @@ final class DeliveryLoop {
                 ledger.findRecentChanges(fromHorizon, slot, schema.firstHorizon(), options.inlineEntryCount());
         if (changes == null
                 || !changes.isMergeable()
-                || wasPaused
+                || fromHorizon < gate.getResumeHorizon()
                 || (gate.isExempt(position) && !changes.getEnd().equals(position))) {
             if (changes != null) {
                 changes.close();
@@ -416,7 +411,7 @@ final class DeliveryLoop {
     }
 
     private void beginTransfer(Transfer transfer, int spooledChunkCount) {
-        if (closeLinkIfPaused()) {
+        if (closeLinkIfPaused(transfer)) {
             return;
         }
         boolean mayOmitValues = !schema.needsMigration() && runtime.getNanos() - omissionStartNanos >= 0;
@@ -441,9 +436,10 @@ final class DeliveryLoop {
                 options.turnBytes());
     }
 
-    /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle. */
-    private boolean closeLinkIfPaused() {
-        boolean paused = gate.isPaused();
+    /** The protocol cannot cancel a delivery, so the session ends and the office's next one stays idle or reaches the resume. */
+    private boolean closeLinkIfPaused(Transfer transfer) {
+        boolean paused = gate.isPaused()
+                || Math.max(transfer.getTarget().horizon(), connectionHorizon) < gate.getResumeHorizon();
         if (paused) {
             link.send(new Message.Rejection(
                     Message.Rejection.Reason.UNAVAILABLE, "deliveries to the office were paused"));
@@ -453,7 +449,7 @@ final class DeliveryLoop {
     }
 
     private void continueTransfer(Transfer transfer) {
-        if (closeLinkIfPaused()) {
+        if (closeLinkIfPaused(transfer)) {
             return;
         }
         TransferThrottle currentThrottle = requireNonNull(throttle);

@@ -18,7 +18,7 @@ final class DeliveryLoopFactory {
     private final Readiness readiness;
     private final TransferSchedulers schedulers;
     private final LargeRowBudget largeRowBudget;
-    private volatile DeliveryPolicy policy = DeliveryPolicy.UNRESTRICTED;
+    private volatile PolicyState policyState = PolicyState.fromPolicy(DeliveryPolicy.UNRESTRICTED);
 
     DeliveryLoopFactory(
             DeliveryRuntime runtime,
@@ -37,8 +37,15 @@ final class DeliveryLoopFactory {
         schedulers = new TransferSchedulers(options.turnCount());
     }
 
-    void setPolicy(DeliveryPolicy next) {
-        policy = next;
+    void setPolicy(DeliveryPolicy next, long horizon) {
+        PolicyState previous = policyState;
+        policyState = previous.withPolicy(next, horizon);
+    }
+
+    /** The horizons of the next ledger may be those of a restored source. */
+    void clearResumeHorizons() {
+        DeliveryPolicy policy = policyState.policy();
+        policyState = PolicyState.fromPolicy(policy);
     }
 
     DeliveryLoop createLoop(
@@ -68,7 +75,7 @@ final class DeliveryLoopFactory {
                         restricted ? NO_OFFICE_ID : officeId,
                         runtime::createId),
                 served -> restricted && served.getOfficeIds().contains(officeId),
-                new DeliveryGate(officeId, () -> policy, observer, grant.scope() != Grant.Scope.SUSPENDED),
+                new DeliveryGate(officeId, () -> policyState, observer, grant.scope() != Grant.Scope.SUSPENDED),
                 new DeliveryPacer(options, ledger.getOfficeIds().size(), runtime.getNanos()),
                 new Auditor(
                         runtime, options.auditInterval(), auditBudget, link, executor, ledger, officeId, latestReport));

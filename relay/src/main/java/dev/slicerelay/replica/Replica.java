@@ -214,7 +214,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void applyPolicy(DeliveryPolicy policy) {
-        hub.setPolicy(policy);
+        hub.setPolicy(policy, requireNonNull(store).ledger().getHead().horizon());
     }
 
     @Override

@@ -85,6 +85,36 @@ final class PauseTest {
     }
 
     @Test
+    void officeThatIsBusyThroughoutPauseGetsNoUndoneChange() {
+        fixture.allowWarning(FaultWarnings.LOST_RELAY + "|the office sent nothing");
+        fixture.commitSql(ShopSchema.formatCustomerInsert(1, 6000) + "; CREATE TABLE backup AS TABLE customer");
+        fixture.awaitExactSlices();
+        first.getDatabase().execute("CREATE TABLE deleted_customer (id integer)");
+        first.getDatabase()
+                .execute(
+                        "CREATE TRIGGER record_delete AFTER DELETE ON customer BEGIN INSERT INTO deleted_customer VALUES (OLD.id); END");
+        // The session awaits the acknowledgement of this change from before the pause until after the resume.
+        first.pause();
+        fixture.commitSql("UPDATE customer SET name = 'Changed' WHERE id < 1000");
+        cluster.waitForOffices(List.of(second));
+
+        runCommand("pause", "--office", "1");
+        fixture.commitSql("DELETE FROM customer WHERE id >= 1000");
+        cluster.waitForOffices(List.of(second));
+        // A live delivery ends at its last large batch, so the correction has two small ones.
+        fixture.commitSql("INSERT INTO customer SELECT * FROM backup WHERE id BETWEEN 1000 AND 3999");
+        cluster.waitForOffices(List.of(second));
+        fixture.commitSql("INSERT INTO customer SELECT * FROM backup WHERE id >= 4000");
+        runCommand("resume", "--office", "1");
+        cluster.waitForOffices(List.of(second));
+        first.resume();
+        fixture.awaitExactSlices();
+
+        assertThat(first.getDatabase().queryLong("SELECT count(*) FROM deleted_customer"))
+                .isZero();
+    }
+
+    @Test
     void removalAboveLimitPausesOfficeUntilResume() {
         fixture.installRules(RULES + "tables: {customer: {max_removal_percent: 50}}");
         fixture.commitSql(ShopSchema.formatCustomerInsert(1, 19_997));
