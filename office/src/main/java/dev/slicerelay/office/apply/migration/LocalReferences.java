@@ -3,7 +3,6 @@ package dev.slicerelay.office.apply.migration;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
-import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -16,12 +15,15 @@ import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
  * Keeps the local foreign keys to a table valid while a {@link TableMigration} replaces its key or drops columns. A foreign key
  * moves to the table's key if that is a copy of the referenced columns, and otherwise stays with those columns.
+ * If another column takes the name of a dropped one, the referenced values move to a local column.
  */
 final class LocalReferences {
     private final Dialect dialect;
@@ -30,15 +32,17 @@ final class LocalReferences {
     private final TableName name;
     private final List<LocalForeignKey> unmovedKeys = new ArrayList<>();
     private final List<SqlAction> attachActions = new ArrayList<>();
+    private final Map<String, String> displacedNames;
 
     LocalReferences(Dialect dialect, TableMapping mapping) {
         this.dialect = dialect;
         this.mapping = mapping;
         local = mapping.local();
         name = dialect.getTableName(mapping.table());
+        displacedNames = new TreeMap<>(local.nameOrder());
     }
 
-    /** Precedes all changes of columns. Fails if a foreign key needs one of {@code removedColumns} whose name is reused. */
+    /** Precedes all changes of columns. */
     void detachKeys(List<String> removedColumns, boolean replacesKey) throws SQLException {
         if (removedColumns.isEmpty() && !replacesKey) {
             return;
@@ -47,8 +51,7 @@ final class LocalReferences {
             List<String> referencedColumns = removedColumns.stream()
                     .filter(column -> local.findIndex(key.parentColumns(), column) >= 0)
                     .toList();
-            Optional<String> replacedColumn =
-                    referencedColumns.stream().filter(mapping::hasColumnName).findFirst();
+
             if (referencedColumns.isEmpty()
                     && !(replacesKey && local.isSameSet(key.parentColumns(), local.getPrimaryKey()))) {
                 continue;
@@ -56,11 +59,10 @@ final class LocalReferences {
             List<String> target;
             if (isCopiedByKey(key.parentColumns())) {
                 target = SqlText.getColumnNames(mapping.table(), mapping.table().keyColumns());
-            } else if (replacedColumn.isPresent()) {
-                throw new OfficeDatabaseException(
-                        "column " + replacedColumn.get() + " of table " + name + " is no longer replicated, but table "
-                                + key.child() + " references it; drop that foreign key");
             } else {
+                referencedColumns.stream()
+                        .filter(mapping::hasColumnName)
+                        .forEach(column -> displacedNames.computeIfAbsent(column, this::chooseUnusedName));
                 unmovedKeys.add(key);
                 target = key.parentColumns().stream().map(this::findNewName).toList();
                 attachActions.add(() -> SchemaObjects.createReferencedIndex(dialect, name, target));
@@ -75,6 +77,11 @@ final class LocalReferences {
         return unmovedKeys.stream()
                 .filter(key -> local.findIndex(key.parentColumns(), removedColumn) >= 0)
                 .toList();
+    }
+
+    /** Returns the column that must get the referenced values of {@code removedColumn}, if its name is reused. */
+    Optional<String> findDisplacedName(String removedColumn) {
+        return Optional.ofNullable(displacedNames.get(removedColumn));
     }
 
     /** Follows all changes of columns and of the key. */
@@ -109,12 +116,21 @@ final class LocalReferences {
                         && (column.kind().isLong() || previous.sqlType().equals(column.sqlType())));
     }
 
+    private String chooseUnusedName(String column) {
+        String candidate = column;
+        while (local.findColumn(candidate).isPresent() || mapping.hasColumnName(candidate)) {
+            candidate += TableRemovals.DISPLACED_SUFFIX;
+        }
+        return candidate;
+    }
+
     private String findNewName(String previousName) {
         return mapping.columns().stream()
                 .filter(column -> column.previous() != null
                         && local.nameOrder().compare(column.previous().name(), previousName) == 0)
                 .map(column -> column.column().name())
                 .findFirst()
+                .or(() -> findDisplacedName(previousName))
                 .orElse(previousName);
     }
 }

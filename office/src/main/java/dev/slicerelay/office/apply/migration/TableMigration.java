@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +73,12 @@ final class TableMigration {
                 removeColumn(column);
             }
         }
+        for (Column column : mapping.listRemovedColumns()) {
+            Optional<String> displacedName = references.findDisplacedName(column.name());
+            if (displacedName.isPresent()) {
+                moveValues(column, displacedName.get());
+            }
+        }
         renameColumns();
         for (ColumnMapping column : mapping.columns()) {
             migrateColumn(column);
@@ -116,6 +123,14 @@ final class TableMigration {
                                         + " AS _slicerelay_value FROM " + name.toSql() + " p JOIN "
                                         + key.child().toSql() + " c ON " + key.formatJoin("c")
                                         + ") r WHERE _slicerelay_value = " + sqlColumn + ")"));
+    }
+
+    /** Copies instead of renaming, so that views stay with the name and read the column that takes it. */
+    private void moveValues(Column removed, String targetName) throws SQLException {
+        Column target = new Column(removed.id(), targetName, removed.kind(), removed.scale(), removed.sqlType(), false);
+        statements.addColumn(name, target);
+        statements.retypeColumn(name, target, SqlText.quoteName(removed.name()));
+        removeColumn(removed.name());
     }
 
     private void clearColumn(String column, String condition) throws SQLException {

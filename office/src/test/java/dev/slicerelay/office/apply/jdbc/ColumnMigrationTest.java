@@ -223,6 +223,39 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
+    void keepsReferencedValuesOfADroppedColumnWhoseNameIsReused() throws SQLException {
+        selectSchema("item: id integer; code integer unique; new_code integer unique");
+        office.reconcileRows("item|1|10|20", "item|2|20|10", "item|3|30|30");
+        office.executeSql(
+                "CREATE TABLE label (item_code integer REFERENCES item (code) ON DELETE CASCADE)",
+                "INSERT INTO label VALUES (10)",
+                "CREATE VIEW codes AS SELECT id, code FROM item");
+
+        selectSchema("item: id integer; code#3 integer unique");
+        office.reconcileRows("item|1|20", "item|2|10");
+
+        assertThat(office.queryRows("SELECT * FROM codes ORDER BY id")).containsExactly("1|20", "2|10");
+        assertThat(office.queryRows("SELECT code_retired FROM item ORDER BY id"))
+                .containsExactly("10", "null");
+        office.deliverChanges("-item|1", "-item|2");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+        assertThat(office.queryRows("SELECT * FROM label")).containsExactly("10");
+    }
+
+    @Test
+    void localChildStaysWithItsRowWhenARenumberedKeyTakesTheName() throws SQLException {
+        loadReferencedItems("item: id integer; new_id bigint");
+        office.reconcileRows("item|1|2", "item|2|1");
+
+        selectSchema("item: id#2 bigint");
+        office.reconcileRows();
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|2");
+        assertThat(office.queryRows("SELECT id, shelf FROM item JOIN note ON item_id = id_retired"))
+                .containsExactly("2|s1");
+    }
+
+    @Test
     void keepsLocalForeignKeyOnPreviousKeyWithOtherValues() throws SQLException {
         loadReferencedItems("item: id integer; serial bigint unique");
         office.reconcileRows("item|1|2", "item|2|1");
