@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageMerger {
     private static final long SORT_MEMORY_BYTES = 6L * 1024 * 1024;
+    private static final String CONCURRENT_CHANGE_REASON = "another program has changed the database's schema or state";
 
     private final Dialect dialect;
     private final StateTables stateTables;
@@ -48,11 +49,18 @@ public final class PageMerger {
             return new MergeOutcome.Declined(unsupportedReason);
         }
         try (SortSpace space = new SortSpace(requireNonNull(access.getPath().getParent()), SORT_MEMORY_BYTES)) {
+            long catalogVersion = dialect.readCatalogVersion();
             PreparedMerge prepared;
             try {
-                prepared = prepareMerge(request, space);
+                prepared = prepareMerge(request, catalogVersion, space);
             } catch (MergeDeclinedException | IOException | SQLException e) {
                 return declineMerge(e);
+            } catch (RuntimeException e) {
+                // A preparation holds no snapshot, so after concurrent DDL its catalog reads may contradict each other.
+                if (dialect.readCatalogVersion() == catalogVersion) {
+                    throw e;
+                }
+                return new MergeOutcome.Declined(CONCURRENT_CHANGE_REASON);
             }
             MergeOutcome outcome;
             try (SqlitePageTransaction transaction = access.beginPageTransaction()) {
@@ -78,8 +86,8 @@ public final class PageMerger {
     private record PreparedMerge(
             long catalogVersion, @Nullable SchemaCreation creation, DeliveryMerge delivery, SortSpace space) {}
 
-    private PreparedMerge prepareMerge(MergeRequest request, SortSpace space) throws IOException, SQLException {
-        long catalogVersion = dialect.readCatalogVersion();
+    private PreparedMerge prepareMerge(MergeRequest request, long catalogVersion, SortSpace space)
+            throws IOException, SQLException {
         SchemaCreation creation =
                 request.createSchema() == null ? null : planCreation(request.schema(), request.createSchema());
         LocalCatalog cached = request.cachedCatalogs().apply(catalogVersion);
@@ -123,7 +131,7 @@ public final class PageMerger {
         request.onLocked().run();
         if (stateTables.readState().commitCount() != request.previousState().commitCount()
                 || dialect.readCatalogVersion() != prepared.catalogVersion()) {
-            throw new MergeDeclinedException("another program has changed the database's schema or state");
+            throw new MergeDeclinedException(CONCURRENT_CHANGE_REASON);
         }
         DeliveryMerge delivery = prepared.delivery();
         if (prepared.creation() != null) {

@@ -121,6 +121,21 @@ class PageMergeTest {
                 .containsExactly("3");
     }
 
+    @Test
+    void indexedColumnAddedWhileRowsArePreparedDeclinesTheMerge() throws SQLException {
+        loadShop();
+
+        office.deliverChunks(runBeforeReading(office.encodeChanges(List.of("+product|3|d|file|1")), () -> {
+            if (office.queryRows("PRAGMA index_info(by_shelf)").isEmpty()) {
+                office.executeSql(
+                        "ALTER TABLE product ADD shelf DEFAULT 'A'", "CREATE INDEX by_shelf ON product (shelf)");
+            }
+        }));
+
+        assertThat(office.findMergeWarning().orElseThrow()).contains("schema");
+        assertThat(office.queryRows("SELECT shelf FROM product WHERE id = 3")).containsExactly("A");
+    }
+
     private static Iterable<Message.Chunk> runBeforeReading(List<Message.Chunk> chunks, SqlAction action) {
         return () -> {
             try {
