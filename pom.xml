@@ -12,6 +12,7 @@
     <module>office</module>
     <module>relay</module>
     <module>testkit</module>
+    <module>fault-test</module>
     <module>demo</module>
     <module>bench</module>
     <module>cli</module>

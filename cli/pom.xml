@@ -84,7 +84,13 @@
     <profile>
       <id>launcher</id>
       <dependencies>
-        <!-- For tools/benchmark in a checkout. The release archive omits it. -->
+        <!-- For tools/fault-test and tools/benchmark in a checkout. The release archive omits them. -->
+        <dependency>
+          <groupId>dev.slicerelay</groupId>
+          <artifactId>slicerelay-fault-test</artifactId>
+          <version>${project.version}</version>
+          <scope>runtime</scope>
+        </dependency>
         <dependency>
           <groupId>dev.slicerelay</groupId>
           <artifactId>slicerelay-bench</artifactId>

@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>dev.slicerelay</groupId>
-      <artifactId>slicerelay-testkit</artifactId>
+      <artifactId>slicerelay-fault-test</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

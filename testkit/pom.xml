@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>slicerelay-testkit</artifactId>
-  <description>Local cluster, SQL oracle and history checker; shares no code with the product</description>
+  <description>Local cluster and SQL oracle; shares no code with the product</description>
 
   <properties>
     <postgres.platform>linux-amd64</postgres.platform>
