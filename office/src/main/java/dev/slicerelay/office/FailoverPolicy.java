@@ -1,12 +1,8 @@
 package dev.slicerelay.office;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.slicerelay.io.Backoff;
-import dev.slicerelay.model.Hashing;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -80,14 +76,6 @@ final class FailoverPolicy {
         this.current = current;
         this.failbackIntervalMillis = failbackIntervalMillis;
         this.prober = prober;
-    }
-
-    /** Orders relays by rendezvous hashing, so that adding or removing a relay moves only its own offices. */
-    static List<Endpoint> rankRelays(String officeId, List<Endpoint> relays) {
-        return relays.stream()
-                .distinct()
-                .sorted(Comparator.comparingLong(relay -> Hashing.hashBytes((relay + " " + officeId).getBytes(UTF_8))))
-                .toList();
     }
 
     /** Records readiness. An unready state expires, because a relay that is delivering again sends no heartbeats. */

@@ -178,7 +178,7 @@ public final class Office implements AutoCloseable {
             LOG.warn("Cannot open the office database, will retry: {}", e.getMessage());
             tokenFile
                     .getDialer()
-                    .connect(FailoverPolicy.rankRelays(token.officeId(), relays), null, 0)
+                    .connect(RelaySelector.rankRelays(token.officeId(), relays), null, 0)
                     .ifPresent(connection -> FailureReporter.reportFailure(connection, token, e));
             return Optional.empty();
         }

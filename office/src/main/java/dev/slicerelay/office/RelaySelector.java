@@ -1,12 +1,15 @@
 package dev.slicerelay.office;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.io.Backoff;
+import dev.slicerelay.model.Hashing;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.Message;
 import java.net.SocketTimeoutException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -84,11 +87,19 @@ public final class RelaySelector {
             OfficeSession session,
             LongSupplier monotonicMillis,
             RandomGenerator random) {
-        this.relays = FailoverPolicy.rankRelays(officeId, relays);
+        this.relays = rankRelays(officeId, relays);
         this.session = session;
         this.monotonicMillis = monotonicMillis;
         this.random = random;
         candidates = new ArrayDeque<>(this.relays);
+    }
+
+    /** Orders relays by rendezvous hashing, so that adding or removing a relay moves only its own offices. */
+    public static List<Endpoint> rankRelays(String officeId, List<Endpoint> relays) {
+        return relays.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(relay -> Hashing.hashBytes((relay + " " + officeId).getBytes(UTF_8))))
+                .toList();
     }
 
     /** Returns the number of consecutive failed attempts. */

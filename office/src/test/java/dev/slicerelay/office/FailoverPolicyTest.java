@@ -27,9 +27,9 @@ class FailoverPolicyTest {
     void spreadsOfficesEvenlyWhateverTheListOrder() {
         Map<List<Endpoint>, Integer> officeCounts = new HashMap<>();
         for (int office = 0; office < 1_500; office++) {
-            List<Endpoint> ranking = FailoverPolicy.rankRelays(Integer.toString(office), RELAYS);
+            List<Endpoint> ranking = RelaySelector.rankRelays(Integer.toString(office), RELAYS);
             assertThat(ranking)
-                    .containsSubsequence(FailoverPolicy.rankRelays(Integer.toString(office), List.of(THIRD, FIRST)));
+                    .containsSubsequence(RelaySelector.rankRelays(Integer.toString(office), List.of(THIRD, FIRST)));
             officeCounts.merge(ranking, 1, Integer::sum);
         }
         assertThat(officeCounts.values())

@@ -2,6 +2,8 @@ package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.office.RelaySelector;
+import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -95,7 +98,7 @@ class FailoverTest {
         assertThat(office.readLog().substring(logLength)).doesNotContain("SILENT", "Lost the connection");
     }
 
-    /** Returns a loaded office that connected while both relays were ready, and is therefore on its preferred one. */
+    /** Returns a loaded office that is connected to its preferred relay. */
     private OfficeProcess startCluster() {
         DocumentSchema.installSchema(fixture);
         fixture.recordCommits("1");
@@ -117,7 +120,30 @@ class FailoverTest {
                 cluster.startOffice("1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), addresses);
         fixture.observeOffice(office);
         fixture.awaitExactSlices();
+        awaitPreferredRelay(office, addresses);
         return office;
+    }
+
+    /** The first connection may reach another relay only if the attempt on the preferred one failed, as by a timeout. */
+    private static void awaitPreferredRelay(OfficeProcess office, List<String> addresses) {
+        String preferred = RelaySelector.rankRelays(
+                        "1", addresses.stream().map(Endpoint::parse).toList())
+                .getFirst()
+                .toString();
+        String log = office.readLog();
+        MatchResult firstConnection =
+                CONNECTED.matcher(log).results().findFirst().orElseThrow();
+        if (!firstConnection.group(1).equals(preferred)) {
+            assertThat(log.substring(0, firstConnection.start())).contains("Cannot connect to relay " + preferred);
+        }
+        Polling.waitUntil(
+                "a connection to the preferred relay",
+                ClusterFixture.TIMEOUT,
+                () -> getConnectedAddress(office).equals(preferred));
+    }
+
+    private static String getConnectedAddress(OfficeProcess office) {
+        return CONNECTED.matcher(office.readLog()).results().toList().getLast().group(1);
     }
 
     private void injectFault(Fault fault, ProxiedRelay relay) {
@@ -132,8 +158,7 @@ class FailoverTest {
     }
 
     private ProxiedRelay getConnectedRelay(OfficeProcess office) {
-        String address =
-                CONNECTED.matcher(office.readLog()).results().toList().getLast().group(1);
+        String address = getConnectedAddress(office);
         return relays.stream()
                 .filter(relay -> relay.officeProxy().getAddress().equals(address))
                 .findFirst()
