@@ -1,5 +1,6 @@
 package dev.slicerelay.delivery;
 
+import dev.slicerelay.delivery.Reconciliation.Scope;
 import dev.slicerelay.delivery.SessionStatus.Phase;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.Plan;
@@ -43,18 +44,18 @@ final class DeliveryPlanner {
     }
 
     Work createReconciliation(Position from) {
-        return createReconciliation(from, new BitSet());
+        return createReconciliation(from, new Scope.AllTables());
     }
 
     /** Compares {@code tableSets} and the tables that the ledger cannot catch up from {@code from}, or all tables if that is none. */
     Work createPartialReconciliation(Position from, BitSet... tableSets) {
         BitSet tables = ledger.findTablesToCompare(from);
         Arrays.stream(tableSets).forEach(tables::or);
-        return createReconciliation(from, tables);
+        return createReconciliation(from, tables.isEmpty() ? new Scope.AllTables() : new Scope.SomeTables(tables));
     }
 
-    private Work createReconciliation(Position from, BitSet comparedTables) {
-        return new Work.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), comparedTables));
+    private Work createReconciliation(Position from, Scope scope) {
+        return new Work.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), scope));
     }
 
     /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */

@@ -25,16 +25,23 @@ final class Reconciliation implements AutoCloseable {
     private final String officeId;
     private final Position from;
     private final long id;
-    /** The tables to compare in a partial reconciliation. It is empty in a full one. */
-    private final BitSet comparedTables;
 
+    private Scope scope;
     private PlanBuilder builder;
     private @Nullable SliceView view;
     private @Nullable Comparison comparison;
     private boolean wasRevoked;
 
-    Reconciliation(Ledger ledger, String officeId, Position from, long id, BitSet comparedTables) {
-        this.comparedTables = comparedTables;
+    /** The tables that are compared. */
+    sealed interface Scope {
+        record AllTables() implements Scope {}
+
+        /** The other tables are caught up from the membership log. */
+        record SomeTables(BitSet tables) implements Scope {}
+    }
+
+    Reconciliation(Ledger ledger, String officeId, Position from, long id, Scope scope) {
+        this.scope = scope;
         this.id = id;
         this.ledger = ledger;
         this.officeId = officeId;
@@ -65,17 +72,16 @@ final class Reconciliation implements AutoCloseable {
         if (comparison != null) {
             return comparison.getQuery();
         }
-        return isPartial()
-                ? new InventoryQuery(
-                        comparedTables.stream()
-                                .mapToObj(InventoryQuery.Scope::forTable)
-                                .toList(),
-                        true)
-                : Comparison.createFirstQuery(ledger.getSchema(), true);
+        return switch (scope) {
+            case Scope.AllTables _ -> Comparison.createFirstQuery(ledger.getSchema(), true);
+            case Scope.SomeTables(BitSet tables) ->
+                new InventoryQuery(
+                        tables.stream().mapToObj(InventoryQuery.Scope::forTable).toList(), true);
+        };
     }
 
     boolean isPartial() {
-        return !comparedTables.isEmpty();
+        return scope instanceof Scope.SomeTables;
     }
 
     /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
@@ -88,9 +94,9 @@ final class Reconciliation implements AutoCloseable {
         }
         if (view == null || comparison == null) {
             view = ledger.openView(officeId);
-            if (isPartial() && !ledger.writeChanges(view, from, comparedTables, builder)) {
+            if (scope instanceof Scope.SomeTables(BitSet tables) && !ledger.writeChanges(view, from, tables, builder)) {
                 restartComparison();
-                comparedTables.clear();
+                scope = new Scope.AllTables();
                 return null;
             }
             if (wasRevoked) {
