@@ -3,14 +3,20 @@ package dev.slicerelay.closure;
 import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.PastSliceScanner;
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -39,6 +45,55 @@ class PendingTableTest {
             mirror.scanRows(CUSTOMER, 0, Integer.MAX_VALUE, mirror.findOfficeSlot("7"), -1, (row, _) -> rows.add(row));
             assertThat(rows).hasSize(1);
         }
+    }
+
+    @Test
+    void officesTableThatBecomesReplicatedIsCompared(@TempDir Path directory) {
+        Definition replicated = createDefinition("branch");
+        Definition unreplicated = new Definition(0, replicated.schema(), 0, false, List.of());
+        try (Mirror mirror = Mirror.create(directory, unreplicated)) {
+            commitNext(mirror);
+            mirror.changeDefinition(replicated);
+            commitNext(mirror);
+
+            assertThat(mirror.getLayoutHorizons(0).comparison())
+                    .isEqualTo(mirror.getPosition().horizon());
+        }
+    }
+
+    @Test
+    void pastSliceHasNoRowOfALaterTable(@TempDir Path directory) throws IOException {
+        Definition next = createDefinition("branch", "customer");
+        try (Mirror mirror = Mirror.create(directory.resolve("store"), createDefinition("branch"))) {
+            mirror.loadRows(0, List.of(encodeImage(7, 7)));
+            commitNext(mirror);
+            Position past = mirror.getPosition();
+            Ledger first = new Ledger(
+                    mirror,
+                    mirror.getStoreId(),
+                    past,
+                    new ReentrantLock(),
+                    directory.resolve("ledger"),
+                    LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
+
+            mirror.prepareDefinition(next);
+            mirror.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
+            mirror.changeDefinition(next);
+            Ledger ledger = first.createSuccessor(next.getOfficeSchema());
+            appendNextBatch(mirror, ledger);
+            mirror.upsertRow(CUSTOMER, encodeImage(1, 8));
+            appendNextBatch(mirror, ledger);
+
+            List<Integer> tables = new ArrayList<>();
+            assertThat(PastSliceScanner.scanKeys(ledger, "7", past.horizon(), (table, _) -> tables.add(table)))
+                    .isTrue();
+            assertThat(tables).containsExactly(0);
+        }
+    }
+
+    private static void appendNextBatch(Mirror mirror, Ledger ledger) {
+        ChangeSet changes = commitNext(mirror);
+        ledger.appendBatch(mirror.getPosition(), changes, () -> {});
     }
 
     private static byte[] encodeImage(long id, long officeId) {
