@@ -69,8 +69,9 @@ final class TableRewrite {
         SqlAction despiteChecks = () -> runDespiteChecks(table, column, alteration);
         SqlAction withoutTriggers =
                 () -> runSuspended(despiteChecks, "postgres/column-triggers", table.toSql(), column);
+        SqlAction withoutViews = () -> runSuspended(withoutTriggers, "postgres/column-views", table.toSql(), column);
         SQLException error = dialect.getTransactions()
-                .runInSavepoint(() -> runSuspended(withoutTriggers, "postgres/column-views", table.toSql(), column));
+                .runInSavepoint(() -> runSuspended(withoutViews, "postgres/column-policies", table.toSql(), column));
         if (error != null && String.valueOf(error.getSQLState()).startsWith(CONSTRAINT_VIOLATION_CLASS)) {
             throw error;
         }

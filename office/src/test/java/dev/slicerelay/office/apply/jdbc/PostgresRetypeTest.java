@@ -80,6 +80,24 @@ class PostgresRetypeTest {
     }
 
     @Test
+    void keepsPoliciesOnRetypedColumn() throws SQLException {
+        office.executeSql(
+                "CREATE POLICY \"Small 'items'\" ON item AS RESTRICTIVE FOR UPDATE TO pg_monitor, pg_read_all_data USING (quantity < 50) WITH CHECK (quantity > 0)",
+                "CREATE POLICY stocked ON part USING (EXISTS (SELECT FROM item WHERE item.id = part.id AND quantity > 0))",
+                "COMMENT ON POLICY stocked ON part IS 'In stock'",
+                "ALTER TABLE item ENABLE ROW LEVEL SECURITY");
+        String query =
+                "SELECT p.*, obj_description(oid, 'pg_policy') FROM pg_policies p JOIN pg_policy ON polname = policyname ORDER BY tablename";
+        List<String> policies = office.queryRows(query);
+        office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
+
+        office.reconcileRows("item|2|5000000000", "part|2|2");
+
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("2|2|5000000000");
+        assertThat(office.queryRows(query)).hasSize(2).isEqualTo(policies);
+    }
+
+    @Test
     void refusesToRewritePublishedTable() throws SQLException {
         office.executeSql("CREATE PUBLICATION items FOR TABLE item");
         office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
