@@ -77,7 +77,7 @@ public final class Office implements AutoCloseable {
         minMergedRowCount =
                 builder.pageMerge ? OfficeDatabases.DEFAULT_MIN_MERGED_ROW_COUNT : OfficeDatabases.NO_PAGE_MERGE;
         spoolDirectory = builder.getSpoolDirectory();
-        listeners = new ArrayList<>(builder.listeners);
+        listeners = List.copyOf(builder.listeners);
         Optional<OfficeDatabase> database =
                 Optional.ofNullable(builder.customDatabase).or(this::openDatabase);
         try {
@@ -86,9 +86,7 @@ public final class Office implements AutoCloseable {
             database.ifPresent(OfficeDatabase::close);
             throw e;
         }
-        if (deliveryLog != null) {
-            listeners.addFirst(deliveryLog::appendDelivery);
-        }
+
         thread = Thread.ofPlatform().name("slicerelay-office").daemon(false).unstarted(() -> runOffice(database));
     }
 
@@ -194,17 +192,24 @@ public final class Office implements AutoCloseable {
         private static final int MAX_YIELD_INTERVAL_COUNT = 4;
 
         @Override
-        public void onApplied(AppliedDelivery delivery) {
-            for (Consumer<AppliedDelivery> listener : listeners) {
-                try {
-                    listener.accept(delivery);
-                } catch (RuntimeException e) {
-                    LOG.warn(
-                            "A listener failed for horizon {}",
-                            delivery.position().horizon(),
-                            e);
-                }
+        public void onRetried(AppliedDelivery retry) {
+            listeners.forEach(listener -> callListener(listener, retry));
+        }
+
+        private static void callListener(Consumer<AppliedDelivery> listener, AppliedDelivery delivery) {
+            try {
+                listener.accept(delivery);
+            } catch (RuntimeException e) {
+                LOG.warn("A listener failed for horizon {}", delivery.position().horizon(), e);
             }
+        }
+
+        @Override
+        public void onApplied(AppliedDelivery delivery) {
+            if (deliveryLog != null) {
+                callListener(deliveryLog::appendDelivery, delivery);
+            }
+            listeners.forEach(listener -> callListener(listener, delivery));
             if (queue.isContended()) {
                 Duration elapsed = Duration.between(delivery.beginTime(), delivery.commitTime())
                         .abs();

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -83,6 +84,9 @@ public final class OfficeSession implements AutoCloseable {
     /** Receives the session's events, on the thread that drives it. */
     public interface Listener {
         void onApplied(AppliedDelivery delivery);
+
+        /** Reports a retry that has applied parked, held or retained rows. */
+        default void onRetried(AppliedDelivery retry) {}
 
         /** Stores a replacement token, and returns true only if it is durable, since the old token then ends. */
         boolean storeToken(Token token);
@@ -273,7 +277,8 @@ public final class OfficeSession implements AutoCloseable {
         error = "";
         positionAcceptedMicros = relayAcceptedMicros;
         inspections.onCommit();
-        listener.onApplied(delivery);
+        listener.onApplied(
+                delivery.withAdditionalTables(database.pollResolvedCounts().keySet()));
         erasure.eraseIfDue();
         backoff.recordCommit();
         refreshReport();
@@ -296,6 +301,11 @@ public final class OfficeSession implements AutoCloseable {
 
     private void runRetryStep() {
         retries.runStep(getNowMillis(), report.countExceptions());
+        Map<String, Long> resolvedCounts = database.pollResolvedCounts();
+        if (!resolvedCounts.isEmpty()) {
+            listener.onRetried(AppliedDelivery.forRetry(
+                    report.position(), resolvedCounts, environment.wallClock().instant()));
+        }
         if (!retries.isInPass()) {
             erasure.eraseIfDue();
         }

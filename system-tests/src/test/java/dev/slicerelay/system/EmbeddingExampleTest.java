@@ -62,10 +62,31 @@ class EmbeddingExampleTest {
             fixture.commitSql(DocumentSchema.UPDATE_BOTH_OFFICES);
             cluster.runCommand("wait", "--office", "2").requireSuccess();
             assertThat(output).content(UTF_8).contains("Applied 52 changes", "Applied 1 changes to [customer]");
+            assertRefusedRowsAreReported(database, output);
             assertThat(fixture.getOracle().compareOffice("2", database).differences())
                     .isEmpty();
         } finally {
             example.kill();
         }
+    }
+
+    private void assertRefusedRowsAreReported(Database database, Path output) {
+        database.execute(
+                "CREATE TRIGGER refusal BEFORE INSERT ON customer WHEN NEW.version = 0 BEGIN SELECT RAISE(ABORT, 'refused'); END");
+        fixture.commitSql(
+                "INSERT INTO customer VALUES (61, 0, 2), (62, 0, 2), (63, 0, 2); INSERT INTO document VALUES (4000, 1, 61)");
+        fixture.getCluster().runCommand("wait", "--office", "2").requireSuccess();
+        fixture.commitSql("UPDATE customer SET version = 1 WHERE id = 61");
+        fixture.getCluster().runCommand("wait", "--office", "2").requireSuccess();
+        assertThat(output)
+                .content(UTF_8)
+                .containsAnyOf(
+                        "Applied 1 changes to [customer, document]", "Applied 1 changes to [document, customer]");
+
+        database.execute("DROP TRIGGER refusal");
+        Polling.waitUntil(
+                "the listener has reported the retry",
+                ClusterFixture.TIMEOUT,
+                () -> FileTrees.readText(output).contains("Applied 2 changes to [customer]"));
     }
 }

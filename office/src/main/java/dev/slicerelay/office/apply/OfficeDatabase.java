@@ -8,6 +8,7 @@ import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public interface OfficeDatabase extends AutoCloseable {
      * needs another call; deliveries may be applied in between.
      */
     boolean retryExceptions();
+
+    /** Returns, by display name of the table, the number of exceptions that commits have ended since the previous call. */
+    default Map<String, Long> pollResolvedCounts() {
+        return Map.of();
+    }
 
     /**
      * Passes on the last delivered version of each row of {@code table} that it finds among {@code keys}, with the index of its

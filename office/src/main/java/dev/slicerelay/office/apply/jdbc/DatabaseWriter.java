@@ -26,7 +26,9 @@ import dev.slicerelay.protocol.Message;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -53,6 +55,7 @@ final class DatabaseWriter implements AutoCloseable {
     private final PageMerger merger;
     private final MergeReporter mergeReporter = new MergeReporter();
     private final RetryPass retryPass = new RetryPass();
+    private final Map<String, Long> resolvedCounts = new HashMap<>();
     private StoredState state;
     private @Nullable Schema storedSchema;
     private LocalState local;
@@ -116,6 +119,12 @@ final class DatabaseWriter implements AutoCloseable {
         warnings.addAll(dialect.getUserTypes().listWarnings());
         warnings.addAll(mergeReporter.listWarnings());
         return warnings;
+    }
+
+    Map<String, Long> pollResolvedCounts() {
+        Map<String, Long> counts = Map.copyOf(resolvedCounts);
+        resolvedCounts.clear();
+        return counts;
     }
 
     long getExceptionWriteCount() {
@@ -380,6 +389,7 @@ final class DatabaseWriter implements AutoCloseable {
         local = result.state();
         dialect.getWriteMonitor().recordCommit();
         drift.addRowCount(result.rowCountDelta());
+        local.pending().getResolvedCounts().forEach((table, count) -> resolvedCounts.merge(table, count, Long::sum));
         runOrInvalidate(local.pending()::commitTransaction);
         result.afterCommit().run();
         if (!local.schema().equals(work.previous().schema())) {

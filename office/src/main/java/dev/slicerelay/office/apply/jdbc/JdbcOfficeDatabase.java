@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -139,6 +140,11 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
             current.readDeliveredRows(table, keys, consumer);
             return current;
         });
+    }
+
+    @Override
+    public Map<String, Long> pollResolvedCounts() {
+        return writer == null ? Map.of() : writer.pollResolvedCounts();
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
@@ -69,6 +70,7 @@ public final class PendingChanges implements AutoCloseable {
     private BloomFilter filter = new BloomFilter();
 
     private final long[] committedCounts = new long[State.values().length];
+    private final Map<String, Long> resolvedCounts = new HashMap<>();
     private Map<Integer, List<Reference>> referencesByParent = Map.of();
     private @Nullable SqlSession session;
     private boolean inTransaction;
@@ -394,6 +396,10 @@ public final class PendingChanges implements AutoCloseable {
     public boolean saveChanges(StateTables tables, SqlConsumer<List<Change>> storedSizeReader) throws SQLException {
         SqlSession sql = getSession();
         long initialWriteCount = tables.getExceptionWriteCount();
+        sql.scanRows(
+                "SELECT table_index, count(*) FROM removal GROUP BY table_index",
+                result -> resolvedCounts.merge(
+                        schema.getTable(result.getInt(1)).getDisplayName(), result.getLong(2), Long::sum));
         List<Integer> removed;
         do {
             removed = sql.queryList(
@@ -425,6 +431,11 @@ public final class PendingChanges implements AutoCloseable {
                 Phase.SAVED.ordinal(),
                 Phase.BLOCKED.ordinal());
         return tables.getExceptionWriteCount() != initialWriteCount;
+    }
+
+    /** Returns, by display name of the table, the number of exceptions that the current transaction has ended. */
+    public Map<String, Long> getResolvedCounts() {
+        return inTransaction ? Map.copyOf(resolvedCounts) : Map.of();
     }
 
     public void commitTransaction() throws SQLException {
@@ -483,6 +494,7 @@ public final class PendingChanges implements AutoCloseable {
         if (!inTransaction) {
             current.executeUpdate("BEGIN");
             inTransaction = true;
+            resolvedCounts.clear();
             lastId = Math.toIntExact(current.queryLong("SELECT coalesce(max(id), 0) FROM change"));
         }
         return current;

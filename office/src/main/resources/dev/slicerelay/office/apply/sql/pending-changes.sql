@@ -34,7 +34,7 @@ CREATE INDEX provision_value ON provision (value);
 CREATE TABLE dependency (value BLOB, change_id INTEGER, PRIMARY KEY (value, change_id)) WITHOUT ROWID;
 
 -- The changes to delete from the exception table.
-CREATE TABLE removal (change_id INTEGER PRIMARY KEY);
+CREATE TABLE removal (change_id INTEGER PRIMARY KEY, table_index INTEGER NOT NULL);
 
 CREATE TABLE state_count (state TEXT PRIMARY KEY, change_count INTEGER NOT NULL) WITHOUT ROWID;
 
@@ -51,5 +51,5 @@ END;
 CREATE TRIGGER change_deleted AFTER DELETE ON change BEGIN
     UPDATE state_count SET change_count = change_count - 1 WHERE state = old.state;
     DELETE FROM provision WHERE change_id = old.id;
-    INSERT INTO removal SELECT old.id WHERE old.saved_hash IS NOT NULL;
+    INSERT INTO removal SELECT old.id, old.table_index WHERE old.saved_hash IS NOT NULL;
 END;

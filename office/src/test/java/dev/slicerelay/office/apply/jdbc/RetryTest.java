@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,21 @@ class RetryTest extends OfficeTestBase {
         assertThat(office.listExceptions()).isEmpty();
         assertThat(office.queryRows("SELECT id FROM price WHERE amount = 2.25 ORDER BY id"))
                 .containsExactly("0", "7000", "14000", "21000", "28000");
+    }
+
+    @Test
+    void countsTheExceptionsThatADeliveryOrARetryEnds() throws SQLException {
+        office.deliverChanges(
+                "+product|1|a|Taken|null", "+product|2|b|Taken|null", "+price|1|1|1.25", "+price|2|1|1.25");
+        office.retryExceptions();
+        assertThat(office.getDatabase().pollResolvedCounts()).isEmpty();
+
+        office.deliverChanges("~product|1|a|Free|null");
+        assertThat(office.getDatabase().pollResolvedCounts()).isEqualTo(Map.of("product", 1L, "price", 2L));
+
+        office.executeSql("DROP INDEX product_name");
+        office.retryExceptions();
+        assertThat(office.getDatabase().pollResolvedCounts()).isEqualTo(Map.of("product", 1L));
     }
 
     @Test
