@@ -19,7 +19,7 @@ final class TimeWindowScenario {
     private static final String RULE =
             "  - {table: reservation, office_column: office_id, where: \"expires_at > now()\"}\n";
     private static final String WAL_POSITION_QUERY = "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint";
-    private static final List<Integer> OFFICE_ROW_COUNTS = List.of(300, 3000);
+    private static final List<Integer> OFFICE_ROW_COUNTS = List.of(300, 1500);
 
     /** An office whose id is a multiple of this number has no expiring row. */
     private static final int UNINVOLVED_OFFICE_STRIDE = 10;
@@ -62,8 +62,10 @@ final class TimeWindowScenario {
     }
 
     private static Scenario.Evaluation runExpiry(Workload workload, int officeRowCount) throws Exception {
-        long expiryMicros = Transaction.readClockMicros()
-                + (long) (2e6 * workload.getOptions().getSeconds());
+        // The insert must reach every office before the warm-up.
+double leadSeconds = workload.getOptions().getSeconds() * (1.5 + officeRowCount / 600.0);
+long expiryMicros = Transaction.readClockMicros()
+                + (long) (1e6 * leadSeconds);
         workload.getSource()
                 .execute(Queries.loadResource(TimeWindowScenario.class, "insert-reservations.sql")
                         .replace("{expiry_micros}", Long.toString(expiryMicros))
