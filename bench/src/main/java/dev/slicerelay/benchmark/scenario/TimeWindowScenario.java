@@ -63,9 +63,8 @@ final class TimeWindowScenario {
 
     private static Scenario.Evaluation runExpiry(Workload workload, int officeRowCount) throws Exception {
         // The insert must reach every office before the warm-up.
-double leadSeconds = workload.getOptions().getSeconds() * (1.5 + officeRowCount / 600.0);
-long expiryMicros = Transaction.readClockMicros()
-                + (long) (1e6 * leadSeconds);
+        double leadSeconds = workload.getOptions().getSeconds() * (1.5 + officeRowCount / 600.0);
+        long expiryMicros = Transaction.readClockMicros() + (long) (1e6 * leadSeconds);
         workload.getSource()
                 .execute(Queries.loadResource(TimeWindowScenario.class, "insert-reservations.sql")
                         .replace("{expiry_micros}", Long.toString(expiryMicros))
