@@ -107,3 +107,4 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Enums and extension types at PostgreSQL offices](office-types.md)
 - [When an office was last current](freshness.md)
 - [The upgrade from 0.1.0, and a review against SQLite](upgrade-and-sqlite-review.md)
+- [Slicing two applications' schemas from the manual](application-schemas.md)

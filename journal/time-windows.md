@@ -19,4 +19,24 @@ Thread CPU time on a loaded machine, one run, with random times, which is the wo
 | 50 million | 38 ns | 3.7 µs | 8.6 bytes |
 
 The history checker knows only the slices at commits, so the fault scenario moves rows across a window by writes. Expiry by the clock is covered by
-the closure's property tests, whose clock moves both ways, and by `TimeWindowTest`. Midnight at 1,500 offices was not measured.
+the closure's property tests, whose clock moves both ways, and by `TimeWindowTest`.
+
+## At 1,500 offices
+
+One run of the scenario `time-window`: 10 million rows, 12,000 changes a second, three relays of 4 cores, 60 SQLite offices and 1,440
+checksum-only clients. Nine offices in ten lose rows at one instant. Lag covers the time until the last of them has committed.
+
+| Expiring rows | Last office | Uninvolved offices' p99 | Worst uninvolved office's p99 |
+|---|---|---|---|
+| 405,000 | 0.8 s | 0.69 s | 0.89 s |
+| 2,025,000 | 3.9 s | 3.3 s | 3.8 s |
+
+The larger expiry misses the limits of 1 s and 2 s. Uninvolved offices waited as long as the others, about 2 µs for each row, which suggests
+that they wait for the relay to finish that one batch. It was not profiled.
+
+| Idle source, 30 s | Source's WAL | Source's cores | Cores of a relay | Empty deliveries |
+|---|---|---|---|---|
+| No window | 2.4 kB/s | 0.12 | 0.08–0.14 | 0 |
+| A window on `now()` | 69 kB/s | 0.13 | 0.10–0.17 | 100 a second |
+
+That is about 690 bytes of WAL for each office and tick, or 6 GB a day.
