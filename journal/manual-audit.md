@@ -45,3 +45,20 @@ Each was reproduced with the command line first, and each code change has a test
 | A local column's value is deleted with a row that leaves the slice. | Keeping the row would prevent every take-back from a table with a local default. |
 | The first delivery deletes the rows of an existing table that are outside the slice. | That is how a copy of the source becomes an office. |
 | A token stays valid when its office id is deleted and inserted again. | The office is the same by definition. The manual now says to revoke first. |
+
+## Second reading
+
+The manual was reorganized by task, and each caveat was read again. Three were fixed:
+
+| What happened | Fix |
+|---|---|
+| A local foreign key referenced a column that the source replaced by a copy. Every delivery failed. | The referenced values move to a local column. A rename would have been cheaper, but views would have followed it to a column of NULLs. |
+| A local policy read a column that was widened. Every delivery failed. | The policy is created again in the same transaction. |
+| An embedded office's listener never learned of rows that a retry applied, or that their parent's delivery released. | It is called with their tables. |
+
+| Left | Why |
+|---|---|
+| A new source column or table has the name of a local one with data, and deliveries fail. | Renaming the local one would send the application's later writes to a replicated object, where an audit undoes them. The replicated one needs another local name instead. |
+| A materialized view or generated column on a retyped column fails deliveries. | Creating it again would replace its stored contents. |
+| Text with no UTF-8 form pauses every office. | The source cannot send the row, so parking it needs a separate read as bytes. |
+| A restore of the source loses later pauses. | Relays would have to store them, as they do credential changes. |
