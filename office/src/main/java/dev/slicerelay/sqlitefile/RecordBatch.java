@@ -21,8 +21,8 @@ public final class RecordBatch {
     private static final long EVEN_SHORTS = 0x0000_FFFF_0000_FFFFL;
     private static final byte[] ZEROS = new byte[TARGET_VALUE_COUNT];
 
-    // Both arrays are in row order. A byte string's value is its offset in sharedBytes, or the complement of that in
-    // ownBytes.
+    // Both arrays are in row order. A byte string's value is its offset in sharedBytes.
+    // If the string is in ownBytes, the value is ~offset, which is negative.
     private int[] types = new int[TARGET_VALUE_COUNT];
     private long[] values = new long[TARGET_VALUE_COUNT];
     private byte[] ownBytes = new byte[1024];

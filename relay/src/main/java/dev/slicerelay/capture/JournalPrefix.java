@@ -29,7 +29,7 @@ record JournalPrefix(List<Horizon> horizons, int batchCount, List<JournalTuple> 
     private static final String STATEMENTS = String.format(
             Locale.ROOT,
             Sql.getResource(JournalPrefix.class, "read-journal-prefix.sql"),
-            Sql.getResource(JournalPrefix.class, "read-horizons.sql"),
+            Sql.getResource(Horizons.class, "read-horizons.sql"),
             JournalStream.formatQuery("(TABLE earlier)", "(TABLE later)"));
 
     /** A tuple that has its images only if they are within {@link #MAX_BYTES}. */

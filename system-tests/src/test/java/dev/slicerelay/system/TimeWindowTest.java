@@ -40,11 +40,11 @@ class TimeWindowTest {
         fixture.installRules(RULES.replace("now()", "current_date").replace("<=", ">"));
         RelayProcess relay = cluster.startRelay();
         OfficeProcess live = cluster.startOffice("1", DatabaseKind.POSTGRESQL);
-        OfficeProcess dark = cluster.startOffice("2", DatabaseKind.SQLITE);
-        cluster.waitForOffices(List.of(live, dark));
+        OfficeProcess offline = cluster.startOffice("2", DatabaseKind.SQLITE);
+        cluster.waitForOffices(List.of(live, offline));
         fixture.installRules(RULES);
         fixture.awaitExactSlices();
-        dark.kill();
+        offline.kill();
 
         scheduleSuccessor(1);
         awaitProduct(live, "2");
@@ -58,7 +58,7 @@ class TimeWindowTest {
         relay.stop();
         relay.start();
         awaitProduct(live, "3");
-        dark.start();
+        offline.start();
         fixture.awaitExactSlices();
         cluster.runCommand("verify").requireSuccess();
     }

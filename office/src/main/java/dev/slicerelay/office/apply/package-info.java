@@ -5,8 +5,10 @@
  *   <li>{@code sql}: a JDBC session and SQL text.
  *   <li>{@code catalog}: the local tables and foreign keys, bound to the replicated schema.
  *   <li>{@code dialect}: what differs between databases, implemented in {@code sqlite} and {@code postgres}.
- *   <li>{@code migration}: makes the local tables match a schema.
+ *   <li>{@code strategy}: selects how a delivery is written.
  *   <li>{@code rows}: writes changes, and parks, holds or retains those that cannot be written.
+ *   <li>{@code migration}: makes the local tables match a schema.
+ *   <li>{@code merge}: writes a large delivery directly into SQLite's pages.
  *   <li>{@code jdbc}: transactions, reconnection and inspections.
  * </ol>
  */

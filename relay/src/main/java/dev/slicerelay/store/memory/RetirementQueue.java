@@ -4,7 +4,7 @@ import java.util.function.LongConsumer;
 
 /**
  * A checkpointed FIFO queue of non-negative items that wait for a horizon to be released. One array is appended to while
- * the other is consumed. A negative element is the complement of the horizon of the items that follow it.
+ * the other is consumed. The items of each horizon follow the marker {@code ~horizon}, which is negative.
  */
 public final class RetirementQueue {
     private final PagedArray[] arrays;

@@ -66,8 +66,8 @@ public final class PendingChanges implements AutoCloseable {
     private final BitSet tablesWithChanges = new BitSet();
     private final BitSet tablesWithUpserts = new BitSet();
     private final BitSet tablesWithStubs = new BitSet();
-    /** The hashes of the changes' labels and referenced values, and the complement for their blockers. It is cleared when there are none. */
-    private BloomFilter filter = new BloomFilter();
+    /** Entries cannot be removed from it, so it is replaced when no change remains. */
+    private ChangeFilter filter = new ChangeFilter();
 
     private final long[] committedCounts = new long[State.values().length];
     private final Map<String, Long> resolvedCounts = new HashMap<>();
@@ -114,8 +114,7 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Returns false if the row with {@code label} has no change and blocks none. */
     boolean mayInvolveRow(String label) {
-        long hash = hashLabel(label);
-        return filter.mayContainHash(hash) || filter.mayContainHash(~hash);
+        return filter.mayContainChangeOrBlocker(label);
     }
 
     /** Returns whether the row with {@code label} has a change or blocks one. */
@@ -126,7 +125,7 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Returns false if no insert or update has the referenced {@code value}. */
     boolean mayProvideValue(byte[] value) {
-        return filter.mayContainHash(Hashing.hashBytes(value));
+        return filter.mayContainReferencedValue(value);
     }
 
     /** Returns whether the current transaction has read or written any change. */
@@ -173,8 +172,7 @@ public final class PendingChanges implements AutoCloseable {
         }
         PendingCause pendingCause = change.getPendingCause();
         String label = formatLabel(change);
-        filter.addHash(hashLabel(label));
-        filter.addHash(~hashLabel(pendingCause.blocker()));
+        filter.addChange(label, pendingCause.blocker());
         sql.executeUpdate(
                 PUT_CHANGE,
                 change.id,
@@ -199,7 +197,7 @@ public final class PendingChanges implements AutoCloseable {
         for (Reference reference : referencesByParent.getOrDefault(change.table, List.of())) {
             byte[] value = reference.encodeParent(change.getImage());
             if (value != null) {
-                filter.addHash(Hashing.hashBytes(value));
+                filter.addReferencedValue(value);
                 sql.executeUpdate("INSERT OR IGNORE INTO provision VALUES (?, ?)", change.id, value);
             }
         }
@@ -225,7 +223,7 @@ public final class PendingChanges implements AutoCloseable {
     /** Queues the changes that the row of {@code blocker} blocks. */
     void queueDependents(Change blocker) throws SQLException {
         String label = formatLabel(blocker);
-        if (filter.mayContainHash(~hashLabel(label))) {
+        if (filter.mayContainBlocker(label)) {
             getSession()
                     .executeUpdate(
                             "UPDATE change SET phase = ?1 WHERE blocker = ?2 AND phase <> ?1",
@@ -458,7 +456,7 @@ public final class PendingChanges implements AutoCloseable {
         sql.executeUpdate("COMMIT");
         inTransaction = false;
         if (tablesWithChanges.isEmpty()) {
-            filter = new BloomFilter();
+            filter = new ChangeFilter();
             if (sql.queryLong("PRAGMA page_count") > MAX_IDLE_PAGE_COUNT) {
                 close();
             }
@@ -527,10 +525,6 @@ public final class PendingChanges implements AutoCloseable {
             }
         }
         return batch;
-    }
-
-    private static long hashLabel(String label) {
-        return Hashing.hashBytes(label.getBytes(UTF_8));
     }
 
     private static long hashChange(Change change) {
