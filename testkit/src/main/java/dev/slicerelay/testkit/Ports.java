@@ -21,17 +21,28 @@ public final class Ports {
 
     /** Returns a free TCP port that stays reserved until {@link #releasePort} or the end of this JVM. */
     public static int allocatePort() {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
         for (int attempt = 1; ; attempt++) {
             int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-            try (ServerSocket _ = new ServerSocket(port, 1, loopback)) {
-                RESERVATIONS.put(port, new DatagramSocket(port, loopback));
+            try {
+                reservePort(port);
                 return port;
             } catch (IOException e) {
                 if (attempt == 1_000) {
                     throw new UncheckedIOException("No free port from " + FIRST_PORT + " to " + END_PORT, e);
                 }
             }
+        }
+    }
+
+    /** The reservation precedes the TCP probe, which could otherwise occupy a port just when its owner binds it. */
+    private static void reservePort(int port) throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        RESERVATIONS.put(port, new DatagramSocket(port, loopback));
+        try {
+            new ServerSocket(port, 1, loopback).close();
+        } catch (IOException e) {
+            releasePort(port);
+            throw e;
         }
     }
 
