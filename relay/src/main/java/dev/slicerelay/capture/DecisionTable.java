@@ -1,8 +1,8 @@
 package dev.slicerelay.capture;
 
+import dev.slicerelay.capture.FeedPoint.TableState;
 import dev.slicerelay.capture.TableFingerprint.Leaf;
 import dev.slicerelay.model.Column;
-import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,24 +25,21 @@ final class DecisionTable {
     private final TableDiff diff;
     private final boolean hasAlteredType;
 
-    /** A table in one catalog state. */
-    record TableState(Table table, TableFingerprint fingerprint) {}
-
     private DecisionTable(TableState before, TableState after) {
         this.before = before;
         this.after = after;
-        diff = TableDiff.between(before.table, after.table);
-        hasAlteredType = before.fingerprint.hasAlteredType(after.fingerprint.typeVersions());
+        diff = TableDiff.between(before.table(), after.table());
+        hasAlteredType = before.fingerprint().hasAlteredType(after.fingerprint().typeVersions());
     }
 
     /** Returns the action for each former and present leaf of the table that has the index {@code table} in the later state. */
     static Map<LeafRelation, LeafAction> chooseActions(int table, Optional<TableState> before, TableState after) {
         Map<LeafRelation, LeafAction> actions = new LinkedHashMap<>();
-        List<LeafRelation> relations = after.fingerprint.listRelations(table);
+        List<LeafRelation> relations = after.fingerprint().listRelations(table);
         relations.forEach(relation -> actions.put(relation, new LeafAction.Copy("it is new")));
         if (before.isPresent()) {
             DecisionTable decisions = new DecisionTable(before.get(), after);
-            for (LeafRelation relation : before.get().fingerprint.listRelations(table)) {
+            for (LeafRelation relation : before.get().fingerprint().listRelations(table)) {
                 actions.put(
                         relation,
                         actions.containsKey(relation)
@@ -54,13 +51,14 @@ final class DecisionTable {
     }
 
     private LeafAction chooseAction(long leafId) {
-        Leaf oldLeaf = Objects.requireNonNull(before.fingerprint.leaves().get(leafId));
-        Leaf newLeaf = Objects.requireNonNull(after.fingerprint.leaves().get(leafId));
+        Leaf oldLeaf = Objects.requireNonNull(before.fingerprint().leaves().get(leafId));
+        Leaf newLeaf = Objects.requireNonNull(after.fingerprint().leaves().get(leafId));
         Optional<String> copyReason = findCopyReason(oldLeaf, newLeaf);
         if (copyReason.isPresent()) {
             return new LeafAction.Copy(copyReason.get());
         }
-        RecordLayouts layouts = new RecordLayouts(oldLeaf, newLeaf, after.fingerprint.labels());
+        RecordLayouts layouts =
+                new RecordLayouts(oldLeaf, newLeaf, after.fingerprint().labels());
         return oldLeaf.fileNode() == newLeaf.fileNode()
                 ? new LeafAction.Decode(layouts)
                 : new LeafAction.DecodeIfMoved(layouts);
@@ -76,28 +74,28 @@ final class DecisionTable {
         if (!diff.keepsKey()) {
             return Optional.of("its key has changed");
         }
-        if (after.table.hasSyntheticKey() && !addsOnlyNulls()) {
+        if (after.table().hasSyntheticKey() && !addsOnlyNulls()) {
             return Optional.of("it has no key, and its columns have changed");
         }
-        for (Column column : before.table.getSourceColumns()) {
+        for (Column column : before.table().getSourceColumns()) {
             // The rows in which that column failed are stored as unreadable.
             if (oldLeaf.getAttribute(column.id()).expressionId() != 0
-                    && after.table.columns().stream().noneMatch(kept -> kept.id() == column.id())) {
+                    && after.table().columns().stream().noneMatch(kept -> kept.id() == column.id())) {
                 return Optional.of("virtual column " + column.name() + " was removed");
             }
         }
-        return IntStream.range(0, after.table.getSourceColumns().size())
+        return IntStream.range(0, after.table().getSourceColumns().size())
                 .filter(column -> !hasPredictedValues(oldLeaf, newLeaf, column))
-                .mapToObj(
-                        column -> "column " + after.table.columns().get(column).name() + " has new values")
+                .mapToObj(column ->
+                        "column " + after.table().columns().get(column).name() + " has new values")
                 .findFirst();
     }
 
     /** Returns whether the sink's conversion keeps the values that a synthetic key is computed from. */
     private boolean addsOnlyNulls() {
-        List<Column> columns = after.table.columns();
+        List<Column> columns = after.table().columns();
         return IntStream.range(0, columns.size()).filter(diff::keepsValues).count()
-                        == before.table.columns().size()
+                        == before.table().columns().size()
                 && IntStream.range(0, columns.size())
                         .allMatch(column ->
                                 diff.keepsValues(column) || columns.get(column).initialValue() == null);
@@ -105,7 +103,7 @@ final class DecisionTable {
 
     /** Returns whether the sink's conversion gives {@code column} the values that it has in unwritten rows. */
     private boolean hasPredictedValues(Leaf oldLeaf, Leaf newLeaf, int column) {
-        Column definition = after.table.columns().get(column);
+        Column definition = after.table().columns().get(column);
         Attribute attribute = newLeaf.getAttribute(definition.id());
         if (diff.keepsValues(column)) {
             Attribute previous = oldLeaf.getAttribute(definition.id());

@@ -1,12 +1,15 @@
 package dev.slicerelay.capture;
 
-import dev.slicerelay.capture.DecisionTable.TableState;
+import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import java.util.BitSet;
 import java.util.List;
 
 /** A horizon, a definition that is active or pending there, and the catalog state of that definition. */
 record FeedPoint(Horizon horizon, Definition definition, CatalogState state) {
+    /** A table in one catalog state. */
+    record TableState(Table table, TableFingerprint fingerprint) {}
+
     FeedPoint withHorizon(Horizon next) {
         return new FeedPoint(next, definition, state);
     }
