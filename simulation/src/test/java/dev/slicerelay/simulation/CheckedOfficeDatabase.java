@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.OfficeDatabase;
@@ -119,8 +121,8 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
             long expectedRowCount) {
         assertThat(from).isEqualTo(state.position());
         boolean fails = environment.shouldInjectFault(2);
-        // The remaining rows of a table that is no longer replicated retain their parents too.
-        boolean hasConstraints = localProgram.hasConstraints() || hasStaleRows();
+        boolean hasConstraints = localProgram.hasConstraints();
+        boolean hadStaleRows = hasStaleRows();
         try {
             getDatabase()
                     .applyDelivery(
@@ -137,7 +139,7 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
         OfficeState before = state;
         readState(schema);
         assertThat(state.position()).isEqualTo(to.get());
-        checker.checkDelivery(before, changes, state, hasConstraints);
+        checker.checkDelivery(before, changes, state, hasConstraints, hadStaleRows);
         if (!wasInspected) {
             checker.recordDeliveryWithoutComparison(before, state);
         }
@@ -209,7 +211,26 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
     @Override
     public OfficeDatabase.Inspection openInspection(Schema schema) {
         wasInspected = true;
-        return getDatabase().openInspection(schema);
+        OfficeDatabase.Inspection inspection = getDatabase().openInspection(schema);
+        Schema storedSchema = state.schema();
+        return new OfficeDatabase.Inspection() {
+            @Override
+            public void scanTable(int tableIndex, Consumer<Row> consumer) {
+                Table table = schema.getTable(tableIndex);
+                boolean isNewTable = Images.findTable(storedSchema, table.id()).isEmpty();
+                inspection.scanTable(tableIndex, row -> {
+                    if (isNewTable) {
+                        checker.wire.addInheritedRow(RowId.fromKey(table, RowWriter.encodeKey(table, row)));
+                    }
+                    consumer.accept(row);
+                });
+            }
+
+            @Override
+            public void close() {
+                inspection.close();
+            }
+        };
     }
 
     @Override

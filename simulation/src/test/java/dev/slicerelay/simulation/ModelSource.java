@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
@@ -41,10 +43,13 @@ final class ModelSource {
     private final Map<String, Long> preparingRelays = new HashMap<>();
 
     private final NavigableSet<Long> acceptanceMicros = new TreeSet<>(Set.of(0L));
+    /** The head at the time of each acceptance, including those that a restore has undone. */
+    private final NavigableMap<Long, SourceState> acceptedHeadsByMicros = new TreeMap<>();
+
     private ModelCatalog catalog;
     private History history = new History(Map.of(), 0);
     private long epoch;
-    private long lastAcceptanceMicros;
+
     private long prunedHorizon;
 
     ModelSource(Environment environment, int maxOffices, int maxRows) {
@@ -215,13 +220,14 @@ final class ModelSource {
         commitTransaction(1);
     }
 
-    /** Returns whether an operator has accepted a history since {@code position}, even if a restore has undone that. */
-    boolean wasAcceptedSince(Position position) {
-        return position.createdMicros() <= lastAcceptanceMicros;
+    /** Returns whether an operator has accepted the history of {@code state} since {@code position}. */
+    boolean wasAcceptedSince(Position position, SourceState state) {
+        return acceptedHeadsByMicros.tailMap(position.createdMicros()).values().stream()
+                .anyMatch(head -> state.descendsFrom(head) || head.descendsFrom(state));
     }
 
     void acceptHistory() {
-        lastAcceptanceMicros = getMicros();
+        acceptedHeadsByMicros.put(getMicros(), getHead());
         acceptanceMicros.add(getMicros());
         history = new History(history.lastHorizons(), getMicros());
     }

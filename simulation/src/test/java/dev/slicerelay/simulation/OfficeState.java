@@ -42,9 +42,10 @@ record OfficeState(
         return findDanglingRows(storedRows, ForeignKey::enforced);
     }
 
-    /** Returns the stored rows that have a declared reference to a row whose insert is parked or held. */
-    Set<RowId> findChildrenOfPendingRows() {
+    /** Returns the stored rows with a declared reference to a parked or held insert that is not in {@code ignoredIds}. */
+    Set<RowId> findChildrenOfPendingRows(Set<RowId> ignoredIds) {
         Map<RowId, byte[]> allRows = new HashMap<>(rows);
+        allRows.keySet().removeAll(ignoredIds);
         allRows.putAll(storedRows);
         Set<RowId> children = findDanglingRows(storedRows, key -> !key.enforced());
         children.removeAll(findDanglingRows(allRows, key -> !key.enforced()));

@@ -1,6 +1,7 @@
 package dev.slicerelay.simulation;
 
 import dev.slicerelay.delivery.SessionStatus;
+import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -8,6 +9,7 @@ import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.Operation;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -54,7 +56,12 @@ final class PromiseChecker {
     }
 
     /** Checks P1, P2, P4 and P5 for the commit of a delivery. */
-    void checkDelivery(OfficeState before, List<RowChange> changes, OfficeState after, boolean hasLocalConstraints) {
+    void checkDelivery(
+            OfficeState before,
+            List<RowChange> changes,
+            OfficeState after,
+            boolean hasLocalConstraints,
+            boolean hasStaleRows) {
         SourceState target = source.getState(after.position());
         Set<RowId> differences = Images.findDifferences(after.rows(), target.getSlice(officeId));
         requirePromise(
@@ -66,9 +73,13 @@ final class PromiseChecker {
                 || !editedRows.isEmpty()
                 || !before.exceptions().isEmpty()
                 || target.hasDanglingReference(officeId);
-        // A table that returns keeps the refused deletes from the time when it left.
+        // A table that is replicated again keeps the deletes that were refused at its removal.
+        // The stale rows of a removed table explain only retained parents.
         requirePromise(
-                mayRefuse || after.exceptions().keySet().stream().allMatch(wire::wasRetired),
+                mayRefuse
+                        || after.exceptions().entrySet().stream()
+                                .allMatch(entry -> wire.wasRetired(entry.getKey())
+                                        || (hasStaleRows && entry.getValue() == ExceptionEntry.State.RETAINED)),
                 () -> "P5: nothing explains " + after.exceptions());
         if (!before.position().equals(Position.NONE)) {
             checkTransition(source.getState(before.position()), target);
@@ -106,28 +117,22 @@ final class PromiseChecker {
                             || (isMigration && after.exceptions().containsKey(orphan)),
                     () -> "P1: " + orphan + " is an orphan at " + after.position());
         }
-        // The source may have created the parent only in the appended part of a resumed transfer.
-        for (RowId child : after.findChildrenOfPendingRows()) {
+        for (RowId child : after.findChildrenOfPendingRows(Set.of())) {
             requirePromise(
                     after.findVersion(after.storedRows(), child).equals(before.findVersion(before.storedRows(), child))
                             || wire.wasRetired(child)
-                            || wire.wasResumed()
-                            || !isInDependencyOrder(changes),
+                            || isParentAppended(child, changes, after),
                     () -> "P5: " + child + " was written without its declared parent at " + after.position());
         }
         after.exceptions().forEach((id, state) -> {
             Optional<Object> version = after.findVersion(after.storedRows(), id);
             boolean isNewTable = Images.findTable(before.schema(), id.tableId()).isEmpty();
-            // A resumed transfer may have two versions of a row, of which only the second is refused.
             requirePromise(
                     version.isEmpty()
                             || isNewTable
                             || version.equals(before.findVersion(before.storedRows(), id))
                             || version.equals(before.findVersion(before.rows(), id))
-                            || changes.stream()
-                                            .filter(change -> change.id().equals(id))
-                                            .count()
-                                    > 1,
+                            || listSupersededVersions(id, changes, after).contains(version.get()),
                     () -> "P2, P5: " + id + " is " + state + ", but has changed at " + after.position());
             environment.recordCoverage(
                     switch (state) {
@@ -136,6 +141,24 @@ final class PromiseChecker {
                         case RETAINED -> CoveragePoint.RETAINED_ROW;
                     });
         });
+    }
+
+    /** Returns whether the pending parent of {@code child} arrived only after it, in the appended part of a transfer. */
+    private boolean isParentAppended(RowId child, List<RowChange> changes, OfficeState after) {
+        List<RowId> ids = changes.stream().map(RowChange::id).toList();
+        Set<RowId> laterIds = Set.copyOf(ids.subList(ids.indexOf(child) + 1, ids.size()));
+        return (wire.wasResumed() || !isInDependencyOrder(changes))
+                && !after.findChildrenOfPendingRows(laterIds).contains(child);
+    }
+
+    /** Returns each version of row {@code id} in {@code changes} but the last. Only a resumed transfer has any. */
+    private static List<Object> listSupersededVersions(RowId id, List<RowChange> changes, OfficeState after) {
+        return changes.reversed().stream()
+                .filter(change -> change.id().equals(id))
+                .skip(1)
+                .filter(change -> change.operation() != Operation.DELETE)
+                .flatMap(change -> after.findVersion(Map.of(id, change.image()), id).stream())
+                .toList();
     }
 
     void recordDeliveryWithoutComparison(OfficeState before, OfficeState after) {
@@ -160,7 +183,8 @@ final class PromiseChecker {
         requirePromise(
                 isForward
                         || (!source.getHistory().containsPosition(from.position)
-                                && source.wasAcceptedSince(from.position)),
+                                && (source.getHistory().supersedesPosition(from.position)
+                                        || source.wasAcceptedSince(from.position, to))),
                 () -> "P2: went from " + from.position + " to " + to.position);
         environment.recordCoverageIf(!isForward, CoveragePoint.ACCEPTED_HISTORY_DELIVERED);
         environment.recordCoverageIf(

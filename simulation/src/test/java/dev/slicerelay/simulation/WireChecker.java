@@ -23,6 +23,9 @@ final class WireChecker {
     /** The rows that the office had when their table stopped being replicated. It may have refused their deletes. */
     private final Set<RowId> retiredRows = new HashSet<>();
 
+    /** The keys that the office has derived for a new table from the rows of an earlier table with the same name. */
+    private final Set<RowId> inheritedRows = new HashSet<>();
+
     private int connectionStateIndex;
     private long transferId;
     private boolean wasResumed;
@@ -44,6 +47,10 @@ final class WireChecker {
 
     void addKnownRows(Set<RowId> rows) {
         knownRows.addAll(rows);
+    }
+
+    void addInheritedRow(RowId id) {
+        inheritedRows.add(id);
     }
 
     void recordCommit(OfficeState before, Schema schema) {
@@ -105,14 +112,7 @@ final class WireChecker {
     }
 
     private boolean isKnown(OfficeState state, RowId id) {
-        // When a new table takes the name of an old one, the office keeps the rows and reports keys made of their
-        // values.
-        String name =
-                Images.findTable(connectionSchema, id.tableId()).orElseThrow().name();
-        boolean inheritsRows = Images.findTable(state.schema(), id.tableId()).isEmpty()
-                && state.schema().tables().stream()
-                        .anyMatch(table -> table.name().equals(name));
-        return inheritsRows
+        return inheritedRows.contains(id)
                 || knownRows.contains(id)
                 || retiredRows.contains(id)
                 || state.rows().containsKey(id)
