@@ -67,17 +67,19 @@ class PendingTableTest {
         try (Mirror mirror = Mirror.create(directory.resolve("store"), createDefinition("branch"))) {
             mirror.loadRows(0, List.of(encodeImage(7, 7)));
             commitNext(mirror);
-            Position past = mirror.getPosition();
             Ledger first = new Ledger(
                     mirror,
                     mirror.getStoreId(),
-                    past,
+                    mirror.getPosition(),
                     new ReentrantLock(),
                     directory.resolve("ledger"),
                     LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
 
             mirror.prepareDefinition(next);
             mirror.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
+            appendNextBatch(mirror, first);
+            Position past = mirror.getPosition();
+
             mirror.changeDefinition(next);
             Ledger ledger = first.createSuccessor(next.getOfficeSchema());
             appendNextBatch(mirror, ledger);
