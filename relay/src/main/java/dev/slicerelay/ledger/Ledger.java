@@ -366,7 +366,7 @@ public final class Ledger {
 
     public Plan planRecentChanges(RecentChanges changes) {
         try (PlanBuilder builder = createPlanBuilder()) {
-            changes.writeDifference(sharedRows, builder);
+            changes.writeDifference(tableIndexes, new BitSet(), sharedRows, builder);
             return builder.buildPlan(changes.getEnd(), changes.getSlot(), changes.getPin());
         }
     }
@@ -435,7 +435,7 @@ public final class Ledger {
                     new RecentChanges(pin, view.getSlot(), view.getPosition().horizon())) {
                 if (changes.isMergeable()) {
                     builder.retainImages(pin);
-                    changes.writeDifference(tableIndexes, skippedTables, builder);
+                    changes.writeDifference(tableIndexes, skippedTables, sharedRows, builder);
                     return true;
                 }
             }

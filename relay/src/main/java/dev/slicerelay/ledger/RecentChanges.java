@@ -5,6 +5,7 @@ import dev.slicerelay.model.Position;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** The batches after an office's cursor, pinned until closed. */
 public final class RecentChanges implements AutoCloseable {
@@ -79,35 +80,31 @@ public final class RecentChanges implements AutoCloseable {
         return slot;
     }
 
-    /** Writes the net change of all but {@code skippedTables}, from batches that may precede a change of the schema. */
-    void writeDifference(TableIndexes tableIndexes, BitSet skippedTables, PlanBuilder builder) {
-        BatchMerger.mergeBatches(
-                batches.stream()
-                        .map(batch -> new BatchCursor(batch, slot, List.of()))
-                        .toList(),
-                (last, oldAddress, newAddress) -> {
-                    int table = tableIndexes.findIndex(last.getTableId());
-                    if (table != Slices.NOT_FOUND && !skippedTables.get(table)) {
-                        builder.changeRow(table, last.getRow(), oldAddress, newAddress);
-                    }
-                });
-    }
-
-    /** Writes the net change, as selections from {@code sharedRows} where that pays. */
-    void writeDifference(SharedRowStore sharedRows, PlanBuilder builder) {
+    /**
+     * Writes the net change of all but {@code skippedTables}, as selections from {@code sharedRows} where that pays. The batches may
+     * precede a change of the schema.
+     */
+    void writeDifference(
+            TableIndexes tableIndexes, BitSet skippedTables, SharedRowStore sharedRows, PlanBuilder builder) {
+        IntUnaryOperator writtenTables = tableId -> {
+            int table = tableIndexes.findIndex(tableId);
+            return table == Slices.NOT_FOUND || skippedTables.get(table) ? Slices.NOT_FOUND : table;
+        };
         List<BatchCursor> cursors = new ArrayList<>();
         for (Batch batch : batches) {
-            List<SharedSelection> selections = sharedRows.selectRows(batch, slot);
+            List<SharedSelection> selections = sharedRows.selectRows(batch, slot, writtenTables);
             builder.addSelections(selections);
             // The offices that plan at the same time sort different tables.
             selections.forEach(selection -> selection.rows().trySortEntries(batch.getChanges()));
             selections.forEach(selection -> selection.rows().sortEntries(batch.getChanges()));
             cursors.add(new BatchCursor(batch, slot, selections));
         }
-        BatchMerger.mergeBatches(
-                cursors,
-                (last, oldAddress, newAddress) ->
-                        builder.changeRow(last.getTable(), last.getRow(), oldAddress, newAddress));
+        BatchMerger.mergeBatches(cursors, (last, oldAddress, newAddress) -> {
+            int table = writtenTables.applyAsInt(last.getTableId());
+            if (table != Slices.NOT_FOUND) {
+                builder.changeRow(table, last.getRow(), oldAddress, newAddress);
+            }
+        });
     }
 
     @Override

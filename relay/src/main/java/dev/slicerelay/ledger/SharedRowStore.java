@@ -3,6 +3,7 @@ package dev.slicerelay.ledger;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.ChangeSet;
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.store.rows.RowImages;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,20 +65,25 @@ final class SharedRowStore {
         encoder = new SelectionEncoder(maxByteCount * 2 / 3, options.nanoClock());
     }
 
-    /** Returns the office's selections from {@code batch} in entry order. The caller sorts their rows, and closes them. */
-    List<SharedSelection> selectRows(Batch batch, int slot) {
+    /**
+     * Returns the office's selections from {@code batch} in entry order. The caller sorts their rows, and closes them.
+     *
+     * @param tableIndexes maps a table id to its index in the schema, or to {@link Slices#NOT_FOUND} to skip the table
+     */
+    List<SharedSelection> selectRows(Batch batch, int slot, IntUnaryOperator tableIndexes) {
         ChangeSet changes = batch.getChanges();
         int minRowCount = Math.ceilDiv(options.groupRowCount(), MIN_FRACTION_DIVISOR);
         List<SharedSelection> selections = new ArrayList<>();
         for (int fromEntry = 0; changes.countEntries(slot) >= minRowCount && fromEntry < changes.size(); ) {
-            int table = changes.getTable(fromEntry);
+            int table = tableIndexes.applyAsInt(changes.getTableId(fromEntry));
             int length = Math.min(
                     MAX_RANGE_LENGTH,
                     changes.findEntry(fromEntry, ChangeSet.packRow(changes.getTableId(fromEntry) + 1, 0)) - fromEntry);
             SharedRows.Range range =
                     new SharedRows.Range(batch.getPosition().horizon(), table, fromEntry, fromEntry + length);
-            SharedSelection selection =
-                    selectRange(changes, range, slot, Math.max(minRowCount, length / MIN_FRACTION_DIVISOR));
+            SharedSelection selection = table == Slices.NOT_FOUND
+                    ? null
+                    : selectRange(changes, range, slot, Math.max(minRowCount, length / MIN_FRACTION_DIVISOR));
             if (selection != null) {
                 selections.add(selection);
             }

@@ -164,7 +164,11 @@ class MovePlanPropertyTest {
             Set<TableKey> sentKeys = new HashSet<>();
             try (RecentChanges changes = requireNonNull(ledger.findRecentChanges(
                             office.horizon, slot, 0, random.nextBoolean() ? 30 : Integer.MAX_VALUE));
-                    Plan plan = ledger.planRecentChanges(changes)) {
+                    Plan plan = random.nextInt(3) > 0
+                            ? ledger.planRecentChanges(changes)
+                            : requireNonNull(ledger.planCatchUp(
+                                    Integer.toString(office.id),
+                                    changes.getPin().getPosition()))) {
                 for (int index = 0; index < plan.getGroupCount(); index++) {
                     sentKeys.addAll(deliverGroup(plan.readGroup(index), office));
                 }
