@@ -73,3 +73,17 @@ same time. Equal code varied by up to 50% between runs. For "before", the benchm
 - **The closure is twice its roofline**, and it alone precedes the first byte. In a cold process it takes two to three times as long.
 - **The goal of 0.4 s until the first rows is missed.** In two verified runs of `fleet`, the median gainer got its first message after 0.94 and 0.99 s
   in the first move, and after 0.55 and 0.62 s in the second. Its last chunk came after 3.0 to 3.2 s, and 2.3 s. The relays were not profiled there.
+
+## Across a schema change
+
+With large slices, dropping or adding the foreign key from `price` to `product` moves about 1.1 million products at each of 300 offices.
+It also reorders the schema's tables, so each office took the catch-up path, which had its own copy of the merge and no shared rows.
+The profile showed a third each for merging by row and for reading images, and the rest for sorting and compression. Catch-ups now use the same merge as live deliveries.
+
+| Relays' delay / seconds until exact | Drop | Add |
+|---|---|---|
+| Before, two runs | 45 / 59; 35 / 48 | 94 / 132 with 233 failovers; 42 / 75 |
+| 10d30b0f, one run | 12.5 / 30 | 19 / 72 |
+
+The last two runs had the profiler on. Both changes still miss 2 s and 30 s. The activation alone takes 6 s, for the masks of 1,500 offices,
+and can make a relay unready. The offices then write 330 million rows through SQL, because a delivery that changes the schema cannot be a page merge.
