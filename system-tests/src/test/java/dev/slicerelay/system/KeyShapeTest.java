@@ -3,11 +3,8 @@ package dev.slicerelay.system;
 import static dev.slicerelay.system.ShopSchema.readIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.DatabaseKind;
-import dev.slicerelay.testkit.FileTrees;
 import dev.slicerelay.testkit.OfficeProcess;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,18 +72,13 @@ class KeyShapeTest {
     }
 
     @Test
-    void tableWithoutKeyIsRefusedUntilItHasOne() {
-        fixture.commitSql("CREATE TABLE item (id integer UNIQUE, branch_id integer); INSERT INTO item VALUES (4, 1)");
-        Path rulesFile = FileTrees.writeText(fixture.getCluster().getDirectory().resolve("rules.yaml"), RULES);
+    void nullableUniqueColumnIsNotTakenForKey() {
+        OfficeProcess office = startOffice(
+                DatabaseKind.SQLITE,
+                "CREATE TABLE item (id integer UNIQUE, branch_id integer); INSERT INTO item VALUES (4, 1), (NULL, 1), (NULL, 1)");
 
-        CommandResult result = fixture.getCluster().runCommand("init", "--rules", rulesFile.toString());
-
-        assertThat(result.exitStatus()).isEqualTo(2);
-        assertThat(result.stderr()).contains("item").containsIgnoringCase("primary key");
-        assertThat(fixture.getSource().queryRows("SELECT nspname FROM pg_namespace"))
-                .doesNotContain("slicerelay");
-        assertThat(readIds(startOffice(DatabaseKind.SQLITE, "ALTER TABLE item ALTER id SET NOT NULL"), "item"))
-                .containsExactly(4);
+        assertThat(office.getDatabase().queryLong("SELECT count(*) FROM item WHERE id IS NULL"))
+                .isEqualTo(2);
     }
 
     private OfficeProcess startOffice(DatabaseKind kind, String schemaSql) {
