@@ -47,8 +47,14 @@ record OfficeState(
         Map<RowId, byte[]> allRows = new HashMap<>(rows);
         allRows.keySet().removeAll(ignoredIds);
         allRows.putAll(storedRows);
-        Set<RowId> children = findDanglingRows(storedRows, key -> !key.enforced());
-        children.removeAll(findDanglingRows(allRows, key -> !key.enforced()));
+        Set<RowId> children = new HashSet<>();
+        for (ForeignKey key : schema.foreignKeys()) {
+            if (!key.enforced()) {
+                Set<RowId> danglingRows = findDanglingRows(storedRows, key::equals);
+                danglingRows.removeAll(findDanglingRows(allRows, key::equals));
+                children.addAll(danglingRows);
+            }
+        }
         return children;
     }
 
