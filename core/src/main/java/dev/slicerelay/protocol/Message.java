@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client opens with {@link Hello}, {@link Probe} or {@link AdminRequest}. After {@link Welcome}, the relay sends one
  * delivery at a time: {@link Begin}, any number of {@link Chunk}s and {@link Commit}, which the office answers with
- * {@link Ack}. Inspections, exception reports and heartbeats may be interleaved with a delivery.
+ * {@link Ack}. Comparisons, exception reports and heartbeats may be interleaved with a delivery.
  */
 public sealed interface Message {
     /** The protocol version, which each opening message carries on the wire. */
@@ -22,7 +22,7 @@ public sealed interface Message {
      * Opens an office's session.
      *
      * @param schemaHash {@link SchemaCodec#hashSchema} of the office's stored schema, or 0
-     * @param transferId the delivery that the office has partly spooled, else its last inspection since its last commit, or 0
+     * @param transferId the delivery that the office has partly spooled, else its last comparison since its last commit, or 0
      * @param spooledChunkCount the number of chunks of that delivery in the spool
      * @param processId differs between two runs of an office, or is 0
      * @param acceptedMicros the {@link Welcome#acceptedMicros} of the history that the office's position belongs to, or
@@ -124,7 +124,7 @@ public sealed interface Message {
     }
 
     /**
-     * Replaces the connection's schema, as {@link Welcome} sets it, and cancels any unfinished delivery or inspection. It never
+     * Replaces the connection's schema, as {@link Welcome} sets it, and cancels any unfinished delivery or comparison. It never
      * comes between {@link Commit} and {@link Ack}. {@code schema} may equal the previous one.
      */
     record NewSchema(Schema schema) implements Message {}
@@ -217,14 +217,14 @@ public sealed interface Message {
     record NewToken(String token) implements Message {}
 
     /**
-     * Asks what the office really holds. The first query of an inspection opens a read snapshot of the office database,
-     * before any later message is processed, and ends the previous inspection. Later queries read the same snapshot.
+     * Asks what the office really holds. The first query of a comparison opens a read snapshot of the office database,
+     * before any later message is processed, and ends the previous comparison. Later queries read the same snapshot.
      */
-    record InventoryRequest(long inspectionId, InventoryQuery query) implements Message {}
+    record ComparisonRequest(long comparisonId, ComparisonQuery query) implements Message {}
 
-    /** One page of the answer that {@link InventoryScanner} computes. */
-    record InventoryPage(long inspectionId, byte[] data, boolean last) implements Message {}
+    /** One page of the answer that {@link ComparisonScanner} computes. */
+    record ComparisonPage(long comparisonId, byte[] data, boolean last) implements Message {}
 
-    /** Releases the read snapshot of an inspection. */
-    record EndInspection(long inspectionId) implements Message {}
+    /** Releases the read snapshot of a comparison. */
+    record EndComparison(long comparisonId) implements Message {}
 }

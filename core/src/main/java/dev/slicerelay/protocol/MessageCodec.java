@@ -12,13 +12,13 @@ import dev.slicerelay.protocol.Message.AdminResponse;
 import dev.slicerelay.protocol.Message.Begin;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Message.Commit;
-import dev.slicerelay.protocol.Message.EndInspection;
+import dev.slicerelay.protocol.Message.ComparisonPage;
+import dev.slicerelay.protocol.Message.ComparisonRequest;
+import dev.slicerelay.protocol.Message.EndComparison;
 import dev.slicerelay.protocol.Message.ExceptionPage;
 import dev.slicerelay.protocol.Message.FreshnessCheck;
 import dev.slicerelay.protocol.Message.Heartbeat;
 import dev.slicerelay.protocol.Message.Hello;
-import dev.slicerelay.protocol.Message.InventoryPage;
-import dev.slicerelay.protocol.Message.InventoryRequest;
 import dev.slicerelay.protocol.Message.NewSchema;
 import dev.slicerelay.protocol.Message.NewToken;
 import dev.slicerelay.protocol.Message.Probe;
@@ -86,15 +86,15 @@ public final class MessageCodec {
             case ExceptionPage m -> writeFields(output, 13, m.first(), m.last(), m.entries());
             case RetryParked _ -> writeFields(output, 14);
             case NewToken m -> writeFields(output, 15, m.token());
-            case InventoryRequest m ->
+            case ComparisonRequest m ->
                 writeFields(
                         output,
                         16,
-                        m.inspectionId(),
+                        m.comparisonId(),
                         m.query().scopes(),
                         m.query().expectsDifferences());
-            case InventoryPage m -> writeFields(output, 17, m.inspectionId(), m.data(), m.last());
-            case EndInspection m -> writeFields(output, 18, m.inspectionId());
+            case ComparisonPage m -> writeFields(output, 17, m.comparisonId(), m.data(), m.last());
+            case EndComparison m -> writeFields(output, 18, m.comparisonId());
             case FreshnessCheck m -> writeFields(output, 20, m.sentMillis());
             case NewSchema m -> writeFields(output, 19, SchemaCodec.encodeSchema(m.schema()));
         }
@@ -177,11 +177,11 @@ public final class MessageCodec {
             case 14 -> new RetryParked();
             case 15 -> new NewToken(input.readString());
             case 16 ->
-                new InventoryRequest(
+                new ComparisonRequest(
                         input.readVarint(),
-                        new InventoryQuery(input.readList(() -> readScope(input)), input.readBoolean()));
-            case 17 -> new InventoryPage(input.readVarint(), input.readBytes(), input.readBoolean());
-            case 18 -> new EndInspection(input.readVarint());
+                        new ComparisonQuery(input.readList(() -> readScope(input)), input.readBoolean()));
+            case 17 -> new ComparisonPage(input.readVarint(), input.readBytes(), input.readBoolean());
+            case 18 -> new EndComparison(input.readVarint());
             case 19 -> new NewSchema(SchemaCodec.decodeSchema(input.readBytes()));
             case 20 -> new FreshnessCheck(input.readVarint());
             default -> throw new MalformedDataException("unknown message type " + type);
@@ -238,7 +238,7 @@ public final class MessageCodec {
                             value.reason(),
                             value.blocker(),
                             value.effect());
-                case InventoryQuery.Scope value ->
+                case ComparisonQuery.Scope value ->
                     writeFields(
                             output,
                             value.table(),
@@ -294,13 +294,13 @@ public final class MessageCodec {
                 input.readEnum(ExceptionEntry.Effect.values()));
     }
 
-    private static InventoryQuery.Scope readScope(ByteReader input) {
-        return new InventoryQuery.Scope(
+    private static ComparisonQuery.Scope readScope(ByteReader input) {
+        return new ComparisonQuery.Scope(
                 readCount(input),
-                input.readInt(InventoryQuery.MAX_DEPTH),
+                input.readInt(ComparisonQuery.MAX_DEPTH),
                 input.readList(() -> readCount(input)).stream()
                         .mapToInt(Integer::intValue)
                         .toArray(),
-                input.readInt(InventoryQuery.MAX_DEPTH) - 1);
+                input.readInt(ComparisonQuery.MAX_DEPTH) - 1);
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param rowCount the number of replicated rows in the office database
  * @param stubTableIds a superset of the tables with a parked {@link RowStub}. A migration cannot convert those.
- * @param auditRequested true if something other than a delivery may have changed replicated rows since the last inspection
+ * @param auditRequested true if something other than a delivery may have changed replicated rows since the last comparison
  * @param error why the last delivery could not be applied, or empty
  * @param warnings what {@code status} shows for the office. Each change is written to the source, so round figures.
  */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * of a whole row never has trailing bytes.
  *
  * @param byteCount the size of the row's image, or 0 if the row is unreadable
- * @param rowHash the row's {@link Row#computeHash}, which the office reports in inventories
+ * @param rowHash the row's {@link Row#computeHash}, which the office reports in comparisons
  */
 public record RowStub(long byteCount, long rowHash) {
     /** The first byte of the payload of a chunk that holds one stub. */

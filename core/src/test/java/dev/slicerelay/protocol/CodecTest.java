@@ -143,8 +143,8 @@ class CodecTest {
                 "reason",
                 "product(1)",
                 ExceptionEntry.Effect.OUTDATED);
-        InventoryQuery query = new InventoryQuery(
-                List.of(new InventoryQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))),
+        ComparisonQuery query = new ComparisonQuery(
+                List.of(new ComparisonQuery.Scope(2, 8, new int[] {1, 200}, random.nextInt(-1, 8))),
                 random.nextBoolean());
         return List.of(
                 new Message.Hello(
@@ -177,9 +177,9 @@ class CodecTest {
                 new Message.ExceptionPage(true, false, List.of(entry, entry)),
                 new Message.RetryParked(),
                 new Message.NewToken("token"),
-                new Message.InventoryRequest(generateLong(random), query),
-                new Message.InventoryPage(generateLong(random), generateBytes(random), random.nextBoolean()),
-                new Message.EndInspection(generateLong(random)));
+                new Message.ComparisonRequest(generateLong(random), query),
+                new Message.ComparisonPage(generateLong(random), generateBytes(random), random.nextBoolean()),
+                new Message.EndComparison(generateLong(random)));
     }
 
     private static Schema generateSchema(Random random) {

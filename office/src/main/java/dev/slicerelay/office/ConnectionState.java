@@ -18,6 +18,6 @@ sealed interface ConnectionState {
     /** Hello is sent. */
     record AwaitingWelcome(RelayLink link) implements Connected {}
 
-    /** The relay may send deliveries and inspections, all under {@code schema}. */
+    /** The relay may send deliveries and comparisons, all under {@code schema}. */
     record Welcomed(RelayLink link, Schema schema, ExceptionReporter exceptions) implements Connected {}
 }

@@ -36,7 +36,7 @@ final class FailoverPolicy {
     private static final long PROBE_INTERVAL_MILLIS = 500;
     private static final long MAX_PROBE_INTERVAL_MILLIS = 4_000;
 
-    /** Covers the interval between a reconciliation's inspection and its delivery. */
+    /** Covers the interval between a reconciliation's comparison and its delivery. */
     private static final long RESUMABLE_COOLDOWN_MILLIS = 3_000;
 
     private final List<Endpoint> relays;

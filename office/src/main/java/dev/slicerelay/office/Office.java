@@ -144,20 +144,22 @@ public final class Office implements AutoCloseable {
     }
 
     private void runSession(OfficeDatabase database) throws InterruptedException {
-        ExecutorService inspectionExecutor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("slicerelay-office-inspector").daemon().factory());
+        ExecutorService comparisonExecutor = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name("slicerelay-office-comparison")
+                .daemon()
+                .factory());
         OfficeSession session = new OfficeSession(
                 database,
                 new Spool(spoolDirectory, SPOOL_MEMORY_BYTES),
                 new OfficeSession.Environment(
                         MonotonicClock::getMonotonicMillis,
                         InstantSource.system(),
-                        inspectionExecutor,
+                        comparisonExecutor,
                         Thread.ofPlatform().name("slicerelay-office-apply").daemon()::start,
                         queue),
                 new SessionListener());
         try (database;
-                inspectionExecutor;
+                comparisonExecutor;
                 session) {
             new ConnectionLoop(relays, tokenFile, rateLimiter, session, stopSignal).run();
         }

@@ -38,7 +38,7 @@ public final class OfficeSession implements AutoCloseable {
 
     private final OfficeDatabase database;
     private final DeliveryReceiver receiver;
-    private final InspectionManager inspections;
+    private final ComparisonManager comparisons;
     private final RetryScheduler retries;
     private final ErasureScheduler erasure;
     private final FailureBackoff backoff = new FailureBackoff();
@@ -58,26 +58,26 @@ public final class OfficeSession implements AutoCloseable {
     /** See {@link Message.Hello#acceptedMicros}. It rises only with a commit, which moves the position to that history. */
     private long positionAcceptedMicros = Message.Hello.UNKNOWN_ACCEPTANCE;
 
-    /** The inspection executor writes it too. */
+    /** The comparison executor writes it too. */
     private volatile String error = "";
 
     /**
      * The clocks and the executor of a session.
      *
      * @param wallClock only stamps deliveries and freshness checks, and identifies this run of the office
-     * @param inspectionExecutor runs tasks one at a time, in order
+     * @param comparisonExecutor runs tasks one at a time, in order
      * @param applyExecutor runs a blocking task on another thread; if null, only complete deliveries are applied
      * @param queue gives large deliveries their turn; if null, none waits
      */
     public record Environment(
             LongSupplier monotonicMillis,
             InstantSource wallClock,
-            Executor inspectionExecutor,
+            Executor comparisonExecutor,
             @Nullable Executor applyExecutor,
             @Nullable MachineQueue queue) {
         /** Creates an environment for a single thread, as in a simulation. */
-        public Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor inspectionExecutor) {
-            this(monotonicMillis, wallClock, inspectionExecutor, null, null);
+        public Environment(LongSupplier monotonicMillis, InstantSource wallClock, Executor comparisonExecutor) {
+            this(monotonicMillis, wallClock, comparisonExecutor, null, null);
         }
     }
 
@@ -95,7 +95,7 @@ public final class OfficeSession implements AutoCloseable {
     public OfficeSession(OfficeDatabase database, Spool spool, Environment environment, Listener listener) {
         this.database = database;
         receiver = new DeliveryReceiver(database, spool, environment);
-        inspections = new InspectionManager(database, spool, environment.inspectionExecutor(), this::recordError);
+        comparisons = new ComparisonManager(database, spool, environment.comparisonExecutor(), this::recordError);
         erasure = new ErasureScheduler(database);
         this.environment = environment;
         this.listener = listener;
@@ -116,7 +116,7 @@ public final class OfficeSession implements AutoCloseable {
                 secret,
                 report,
                 schema == null ? 0 : SchemaCodec.hashSchema(schema),
-                receiver.findTransferId().orElse(inspections.getLastInspectionId()),
+                receiver.findTransferId().orElse(comparisons.getLastComparisonId()),
                 receiver.getSpooledChunkCount(),
                 processId,
                 Message.Hello.Availability.AVAILABLE,
@@ -144,10 +144,10 @@ public final class OfficeSession implements AutoCloseable {
         }
     }
 
-    /** Ends the connection's inspection, and keeps the spool only if its transfer can resume. Idempotent. */
+    /** Ends the connection's comparison, and keeps the spool only if its transfer can resume. Idempotent. */
     public void onDisconnected() {
         connection = new Disconnected();
-        inspections.interruptInspection();
+        comparisons.interruptComparison();
         receiver.suspendTransfer();
     }
 
@@ -181,17 +181,17 @@ public final class OfficeSession implements AutoCloseable {
         }
     }
 
-    /** Returns whether the relay has welcomed the office and no delivery or inspection is in progress. */
+    /** Returns whether the relay has welcomed the office and no delivery or comparison is in progress. */
     public boolean isIdle() {
         return connection instanceof Welcomed
                 && !receiver.isReceiving()
-                && !inspections.isInspecting()
+                && !comparisons.isComparing()
                 && !hasResumableWork();
     }
 
     /** Returns whether a change of relay would lose the progress of a transfer or a reconciliation. */
     public boolean hasResumableWork() {
-        return inspections.isResumable() || receiver.hasResumableTransfer();
+        return comparisons.isResumable() || receiver.hasResumableTransfer();
     }
 
     /** Returns the monotonic time before which a new connection would probably repeat a failed delivery. */
@@ -199,7 +199,7 @@ public final class OfficeSession implements AutoCloseable {
         return backoff.getEarliestReconnectMillis();
     }
 
-    /** Releases the spool and the inspection, but not the database. */
+    /** Releases the spool and the comparison, but not the database. */
     @Override
     public void close() {
         onDisconnected();
@@ -231,10 +231,10 @@ public final class OfficeSession implements AutoCloseable {
                     runRetryStep();
                 }
             }
-            case Message.InventoryRequest request -> submitQuery(request);
-            case Message.EndInspection end -> {
-                if (inspections.isOpen(end.inspectionId())) {
-                    inspections.closeInspection();
+            case Message.ComparisonRequest request -> submitQuery(request);
+            case Message.EndComparison end -> {
+                if (comparisons.isOpen(end.comparisonId())) {
+                    comparisons.closeComparison();
                 }
             }
             default ->
@@ -257,7 +257,7 @@ public final class OfficeSession implements AutoCloseable {
 
     private void replaceSchema(Schema schema) {
         Welcomed welcomed = requireWelcomed();
-        inspections.interruptInspection();
+        comparisons.interruptComparison();
         receiver.discardTransfer();
         connection = new Welcomed(welcomed.link(), schema, welcomed.exceptions());
     }
@@ -276,7 +276,7 @@ public final class OfficeSession implements AutoCloseable {
         erasure.onCommit(commit.officeAbsent(), delivery.rowCount());
         error = "";
         positionAcceptedMicros = relayAcceptedMicros;
-        inspections.onCommit();
+        comparisons.onCommit();
         listener.onApplied(
                 delivery.withAdditionalTables(database.pollResolvedCounts().keySet()));
         erasure.eraseIfDue();
@@ -286,17 +286,17 @@ public final class OfficeSession implements AutoCloseable {
         requireWelcomed().link().send(new Message.Ack(report));
     }
 
-    private void submitQuery(Message.InventoryRequest request) {
-        if (!inspections.isOpen(request.inspectionId())) {
-            inspections.closeInspection();
+    private void submitQuery(Message.ComparisonRequest request) {
+        if (!comparisons.isOpen(request.comparisonId())) {
+            comparisons.closeComparison();
             receiver.cancelStreaming();
             if (!receiver.isReceiving()) {
                 receiver.discardTransfer();
             }
             Welcomed welcomed = requireWelcomed();
-            inspections.openInspection(request, welcomed.schema(), welcomed.link());
+            comparisons.openComparison(request, welcomed.schema(), welcomed.link());
         }
-        inspections.submitQuery(request.query());
+        comparisons.submitQuery(request.query());
     }
 
     private void runRetryStep() {
@@ -313,8 +313,8 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     private boolean retryExceptions() {
-        // A retry would outdate an inspection that omitted the exceptions.
-        return !inspections.isInspectedForMigration() && database.retryExceptions();
+        // A retry would outdate a comparison that omitted the exceptions.
+        return !comparisons.isComparedForMigration() && database.retryExceptions();
     }
 
     private void sendStatusIfChanged() {
@@ -343,7 +343,7 @@ public final class OfficeSession implements AutoCloseable {
                 stored.heldCount(),
                 stored.retainedCount(),
                 stored.stubTableIds(),
-                stored.auditRequested() || inspections.isAuditInterrupted(),
+                stored.auditRequested() || comparisons.isAuditInterrupted(),
                 ExceptionReporter.truncateText(error.isEmpty() ? stored.error() : error),
                 stored.warnings());
     }
@@ -354,7 +354,7 @@ public final class OfficeSession implements AutoCloseable {
 
     private Welcomed requireWelcomed() {
         if (!(connection instanceof Welcomed welcomed)) {
-            throw new MalformedDataException("the relay sent a schema, a delivery or an inspection before Welcome");
+            throw new MalformedDataException("the relay sent a schema, a delivery or a comparison before Welcome");
         }
         return welcomed;
     }

@@ -10,7 +10,7 @@ public interface RelayLink {
     /** Returns whether the link has room for another page of bulk data. */
     boolean isWritable();
 
-    /** Blocks until the link is writable or closed. Only the inspection executor calls it. */
+    /** Blocks until the link is writable or closed. Only the comparison executor calls it. */
     void awaitWritable();
 
     /** Closes the connection, after which its reader calls {@link OfficeSession#onDisconnected}. */

@@ -26,7 +26,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     int transactionCount;
     int retryCount;
     int remainingRetryStepCount;
-    int openInspectionCount;
+    int openComparisonCount;
 
     private @Nullable Schema schema;
     private List<ExceptionEntry> exceptions = List.of();
@@ -94,9 +94,9 @@ final class FakeOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public Inspection openInspection(Schema inspectedSchema) {
-        openInspectionCount++;
-        return new Inspection() {
+    public ComparisonSnapshot openComparison(Schema comparedSchema) {
+        openComparisonCount++;
+        return new ComparisonSnapshot() {
             @Override
             public void scanTable(int table, Consumer<Row> consumer) {
                 throwFailure();
@@ -104,7 +104,7 @@ final class FakeOfficeDatabase implements OfficeDatabase {
 
             @Override
             public void close() {
-                openInspectionCount--;
+                openComparisonCount--;
             }
         };
     }

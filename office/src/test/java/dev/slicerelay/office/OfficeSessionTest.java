@@ -12,7 +12,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.MachineQueue;
 import dev.slicerelay.office.apply.OfficeDatabaseException;
-import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.protocol.Operation;
@@ -52,7 +52,7 @@ class OfficeSessionTest {
     private static final int SPOOL_MEMORY_BYTES = 1024;
     private static final Message.Chunk LARGE_INSERTS =
             new Message.Chunk(0, Operation.INSERT, null, 1, new byte[SPOOL_MEMORY_BYTES]);
-    private static final InventoryQuery QUERY = new InventoryQuery(List.of(InventoryQuery.Scope.forTable(0)), false);
+    private static final ComparisonQuery QUERY = new ComparisonQuery(List.of(ComparisonQuery.Scope.forTable(0)), false);
 
     @TempDir
     static Path spoolDirectory;
@@ -61,7 +61,7 @@ class OfficeSessionTest {
     static Path queueDirectory;
 
     private final FakeOfficeDatabase database = new FakeOfficeDatabase();
-    private final Queue<Runnable> inspectionTasks = new ArrayDeque<>();
+    private final Queue<Runnable> comparisonTasks = new ArrayDeque<>();
     private final Recorder recorder = new Recorder();
     private final List<Thread> applyThreads = new ArrayList<>();
     private final MachineQueue queue = new MachineQueue(queueDirectory.resolve("lock"), 1, Duration.ofHours(1));
@@ -72,7 +72,7 @@ class OfficeSessionTest {
             new OfficeSession.Environment(
                     () -> nowMillis,
                     () -> Instant.ofEpochMilli(nowMillis),
-                    inspectionTasks::add,
+                    comparisonTasks::add,
                     task -> applyThreads.add(Thread.ofPlatform().daemon().start(task)),
                     queue),
             recorder);
@@ -258,29 +258,29 @@ class OfficeSessionTest {
     }
 
     @Test
-    void opensSnapshotAtOnceAndAppliesDeliveriesDuringInspection() {
+    void opensSnapshotAtOnceAndAppliesDeliveriesDuringComparison() {
         reconnectSession();
-        receiveMessages(new Message.InventoryRequest(1, QUERY));
-        assertThat(database.openInspectionCount).isOne();
+        receiveMessages(new Message.ComparisonRequest(1, QUERY));
+        assertThat(database.openComparisonCount).isOne();
         receiveMessages(
-                new Message.InventoryRequest(2, QUERY),
+                new Message.ComparisonRequest(2, QUERY),
                 new Message.Begin(Position.NONE, 0, 0, 0),
                 new Message.Commit(FIRST));
         assertThat(recorder.takeMessages(Message.Ack.class)).hasSize(1);
         assertThat(session.isIdle()).isFalse();
-        runInspectionTasks();
-        assertThat(recorder.takeMessages(Message.InventoryPage.class))
-                .map(Message.InventoryPage::inspectionId)
+        runComparisonTasks();
+        assertThat(recorder.takeMessages(Message.ComparisonPage.class))
+                .map(Message.ComparisonPage::comparisonId)
                 .containsExactly(2L);
-        receiveMessages(new Message.EndInspection(2));
-        runInspectionTasks();
-        assertThat(database.openInspectionCount).isZero();
+        receiveMessages(new Message.EndComparison(2));
+        runComparisonTasks();
+        assertThat(database.openComparisonCount).isZero();
     }
 
     @Test
     void auditDelaysFailbackButNotFailover() {
         reconnectSession();
-        receiveMessages(new Message.InventoryRequest(1, QUERY));
+        receiveMessages(new Message.ComparisonRequest(1, QUERY));
         assertThat(session.hasResumableWork()).isTrue();
         receiveMessages(new Message.Begin(Position.NONE, 0, 0, 0), new Message.Commit(FIRST));
         assertThat(session.hasResumableWork()).isFalse();
@@ -288,11 +288,11 @@ class OfficeSessionTest {
     }
 
     @Test
-    void closesLinkAndReportsFailedInspection() {
+    void closesLinkAndReportsFailedComparison() {
         reconnectSession();
         database.failure = new OfficeDatabaseException("I/O error");
-        receiveMessages(new Message.InventoryRequest(1, QUERY));
-        runInspectionTasks();
+        receiveMessages(new Message.ComparisonRequest(1, QUERY));
+        runComparisonTasks();
         assertThat(recorder.closed).isTrue();
         assertThat(reconnectSession().report().error()).isEqualTo("I/O error");
     }
@@ -405,9 +405,9 @@ class OfficeSessionTest {
         }
     }
 
-    private void runInspectionTasks() {
-        inspectionTasks.forEach(Runnable::run);
-        inspectionTasks.clear();
+    private void runComparisonTasks() {
+        comparisonTasks.forEach(Runnable::run);
+        comparisonTasks.clear();
     }
 
     private static void assertCompleteList(List<Message.ExceptionPage> pages, int entryCount) {

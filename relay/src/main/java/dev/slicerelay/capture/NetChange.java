@@ -5,7 +5,7 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonScanner;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
@@ -260,7 +260,7 @@ final class NetChange implements Closeable {
         if (depth == 0 && table.keyColumns().size() == 1 && row.isLong(column)) {
             return Math.floorMod(Hashing.addLong(0, row.getLong(column) >> KEY_RANGE_BITS), PARTITION_COUNT);
         }
-        return InventoryScanner.computeBucket(table, row, (depth + 1) * PARTITION_BITS) % PARTITION_COUNT;
+        return ComparisonScanner.computeBucket(table, row, (depth + 1) * PARTITION_BITS) % PARTITION_COUNT;
     }
 
     private TableBytes extractKey(TableBytes row) {

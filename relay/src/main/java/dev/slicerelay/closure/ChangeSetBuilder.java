@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.sets.OfficeSets;
 import dev.slicerelay.store.sets.Worker;
@@ -16,7 +16,7 @@ final class ChangeSetBuilder {
     private static final int ENTRIES_PER_TASK = 128 * ChangeSet.BLOCK_SIZE;
 
     private final List<TableGraph> tables;
-    private final Storage storage;
+    private final StoreResources resources;
     private final int slotLimit;
 
     /** Its monitor guards it and {@link #entryCounts} while workers run. */
@@ -25,9 +25,9 @@ final class ChangeSetBuilder {
     private final long[] entryCounts;
 
     /** The change set is stored in {@code words}, which the caller closes. */
-    ChangeSetBuilder(List<TableGraph> tables, Storage storage, int slotLimit, SpillArray words) {
+    ChangeSetBuilder(List<TableGraph> tables, StoreResources resources, int slotLimit, SpillArray words) {
         this.tables = tables;
-        this.storage = storage;
+        this.resources = resources;
         this.slotLimit = slotLimit;
         this.words = words;
         entryCounts = new long[slotLimit];
@@ -44,11 +44,12 @@ final class ChangeSetBuilder {
             }
         }
         touched.sort(Comparator.comparingInt(TableGraph::getId));
-        try (SpillArray order = storage.createSpillArray()) {
+        try (SpillArray order = resources.createSpillArray()) {
             touched.forEach(table -> appendOrder(tableIndexesById.get(table.getId()), order));
             int size = (int) order.size();
             long[] descriptors = new long[Math.ceilDiv(size, ChangeSet.BLOCK_SIZE) * ChangeSet.DESCRIPTOR_LENGTH];
-            storage.getWorkers()
+            resources
+                    .getWorkers()
                     .processRanges(
                             size,
                             ENTRIES_PER_TASK,
@@ -65,13 +66,14 @@ final class ChangeSetBuilder {
     private void appendOrder(int tableIndex, SpillArray order) {
         TableGraph table = tables.get(tableIndex);
         TableChanges changes = table.changes;
-        storage.getWorkers()
+        resources
+                .getWorkers()
                 .processRanges(
                         changes.size(),
                         ENTRIES_PER_TASK,
                         (worker, start, end) -> removeUnchangedRows(table, start, end, worker));
         order.growTo(changes.rows.assignRanks((int) order.size()));
-        storage.getWorkers().processRanges(changes.size(), ENTRIES_PER_TASK, (_, start, end) -> {
+        resources.getWorkers().processRanges(changes.size(), ENTRIES_PER_TASK, (_, start, end) -> {
             for (int index = start; index < end; index++) {
                 int row = changes.getRow(index);
                 if (changes.rows.contains(row)) {
@@ -97,7 +99,7 @@ final class ChangeSetBuilder {
     }
 
     private void writeBlocks(SpillArray order, int start, int end, long[] descriptors, Worker worker) {
-        OfficeSets sets = storage.getSets();
+        OfficeSets sets = resources.getSets();
         ChangeBlockWriter writer = new ChangeBlockWriter(sets, slotLimit, worker.prefetcher());
         for (int first = start; first < end; first += ChangeSet.BLOCK_SIZE) {
             for (int entry = first; entry < Math.min(end, first + ChangeSet.BLOCK_SIZE); entry++) {

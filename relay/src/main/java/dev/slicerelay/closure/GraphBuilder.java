@@ -12,7 +12,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -37,7 +37,7 @@ final class GraphBuilder {
     private final Schema schema;
     private final GraphPlan plan;
     private final List<TableGraph> tables;
-    private final Storage storage;
+    private final StoreResources resources;
     private final OfficeDirectory offices;
     private final long nowMicros;
     private final Map<String, GraphNode> nodesByName;
@@ -49,13 +49,13 @@ final class GraphBuilder {
     GraphBuilder(
             Definition definition,
             List<TableGraph> tables,
-            Storage storage,
+            StoreResources resources,
             OfficeDirectory offices,
             long nowMicros,
             Map<String, GraphNode> nodesByName) {
         this.definition = definition;
         this.tables = tables;
-        this.storage = storage;
+        this.resources = resources;
         this.offices = offices;
         this.nowMicros = nowMicros;
         this.nodesByName = nodesByName;
@@ -84,7 +84,7 @@ final class GraphBuilder {
                     Layer.class,
                     Region.Kind.SETS,
                     identifyLayer(key),
-                    region -> new Layer(region, tables.get(key.table()), stage, storage));
+                    region -> new Layer(region, tables.get(key.table()), stage, resources));
         }
         for (LayerKey key : keys) {
             // The inputs of an existing stage are connected, and are opened only to be retained and bound.
@@ -140,7 +140,7 @@ final class GraphBuilder {
                 edge,
                 mask,
                 childSets,
-                storage.getWorkers().getWriter());
+                resources.getWorkers().getWriter());
     }
 
     private RuleMask openMask(Rule rule) {
@@ -177,13 +177,13 @@ final class GraphBuilder {
                 UniqueKeyDomain.class,
                 Region.Kind.INDEX,
                 nameDomain(key),
-                region -> new UniqueKeyDomain(region, storage.getRegions().getIndex(region), parent));
+                region -> new UniqueKeyDomain(region, resources.getRegions().getIndex(region), parent));
     }
 
     private <T extends GraphNode> T openNode(
             Class<T> type, Region.Kind kind, String name, Function<Region, T> factory) {
         GraphNode node = nodesByName.computeIfAbsent(
-                name, _ -> factory.apply(storage.getRegions().openRegion(kind, name)));
+                name, _ -> factory.apply(resources.getRegions().openRegion(kind, name)));
         usedNodes.add(node);
         return type.cast(node);
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The writer thread owns it. Any thread may call {@link #getActive} and {@link #getLatestDefinition}.
  */
 final class KeyGraph implements AutoCloseable {
-    private final Storage storage;
+    private final StoreResources resources;
     private final OfficeDirectory offices;
 
     /** In creation order, in which each layer follows those of earlier stages. */
@@ -45,13 +45,13 @@ final class KeyGraph implements AutoCloseable {
     private boolean isActivating;
 
     /** Creates a graph of the {@code storedTables} of {@code definition}. It has no nodes until {@link #activateDefinition}. */
-    KeyGraph(Storage storage, OfficeDirectory offices, Definition definition, List<TableGraph> storedTables) {
-        this.storage = storage;
+    KeyGraph(StoreResources resources, OfficeDirectory offices, Definition definition, List<TableGraph> storedTables) {
+        this.resources = resources;
         this.offices = offices;
 
         tables.addAll(storedTables);
         active = DefinitionGraph.withoutNodes(definition, storedTables);
-        buildQueue = new BuildQueue(List.of(), List.of(), storage.getWorkers());
+        buildQueue = new BuildQueue(List.of(), List.of(), resources.getWorkers());
     }
 
     DefinitionGraph getActive() {
@@ -178,7 +178,7 @@ final class KeyGraph implements AutoCloseable {
         List<TableGraph> nextTables = IntStream.range(0, next.schema().tables().size())
                 .mapToObj(table -> Objects.requireNonNullElseGet(
                         storedTables.get(table),
-                        () -> TableGraph.createEmpty(next.schema().getTable(table), storage)))
+                        () -> TableGraph.createEmpty(next.schema().getTable(table), resources)))
                 .toList();
         tables.addAll(nextTables);
         return nextTables;
@@ -188,9 +188,9 @@ final class KeyGraph implements AutoCloseable {
         return new GraphBuilder(
                         definition,
                         definitionTables,
-                        storage,
+                        resources,
                         offices,
-                        storage.getPosition().createdMicros(),
+                        resources.getPosition().createdMicros(),
                         nodesByName)
                 .buildGraph();
     }
@@ -217,7 +217,7 @@ final class KeyGraph implements AutoCloseable {
             }
         }
         tables.removeIf(table -> !usedRegions.contains(table.region));
-        storage.getRegions().retainRegions(usedRegions);
+        resources.getRegions().retainRegions(usedRegions);
         stages = nodesByName.values().stream()
                 .flatMap(node -> node instanceof Layer layer
                                 && layer.equals(layer.stage.layers().getFirst())
@@ -228,7 +228,7 @@ final class KeyGraph implements AutoCloseable {
                 .flatMap(table -> table.masks.stream())
                 .filter(RuleMask::readsClock)
                 .toList();
-        buildQueue = new BuildQueue(tables, stages, storage.getWorkers());
+        buildQueue = new BuildQueue(tables, stages, resources.getWorkers());
     }
 
     /** Must precede a checkpoint. */

@@ -1,7 +1,7 @@
 package dev.slicerelay.closure;
 
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.memory.SpillArray;
@@ -43,7 +43,7 @@ final class Layer extends GraphNode implements AutoCloseable {
     private final List<Flow> externalOutputs = new ArrayList<>();
     private final List<Flow> internalOutputs = new ArrayList<>();
 
-    private final Storage storage;
+    private final StoreResources resources;
     private final SetStore sets;
 
     private final RowSet invalidRows = new RowSet();
@@ -57,14 +57,14 @@ final class Layer extends GraphNode implements AutoCloseable {
     private SpillArray savedSets;
 
     /** Creates a layer without inputs, and adds it to {@code table} and {@code stage}. */
-    Layer(Region region, TableGraph table, Stage stage, Storage storage) {
+    Layer(Region region, TableGraph table, Stage stage, StoreResources resources) {
         super(region);
         this.table = table;
         this.stage = stage;
-        this.storage = storage;
-        sets = storage.getSets();
+        this.resources = resources;
+        sets = resources.getSets();
         setsByRow = getSetsByRow(region);
-        savedSets = storage.createSpillArray();
+        savedSets = resources.createSpillArray();
         table.layers.add(this);
         stage.layers().add(this);
     }
@@ -149,7 +149,7 @@ final class Layer extends GraphNode implements AutoCloseable {
 
     /** Returns the {@code mayLose} argument of {@link #invalidateRow} for an input that changes between two sets. */
     boolean needsRetraction(int oldSet, int newSet) {
-        return isCyclic() && storage.getUnion().hasLostMembers(oldSet, newSet);
+        return isCyclic() && resources.getUnion().hasLostMembers(oldSet, newSet);
     }
 
     /** Schedules the row's evaluation. In a cyclic layer, {@code mayLose} must be true if an input lost an office. */
@@ -180,7 +180,7 @@ final class Layer extends GraphNode implements AutoCloseable {
             invalidRows.drain(row -> evaluateCyclicRow(row, true));
         } else if (hasWork) {
             reserveRows();
-            GroupEvaluator.evaluateRows(this, invalidRows, storage.getWorkers());
+            GroupEvaluator.evaluateRows(this, invalidRows, resources.getWorkers());
         }
         return hasWork;
     }
@@ -193,7 +193,7 @@ final class Layer extends GraphNode implements AutoCloseable {
             gains.clear();
             gains.trim();
             reserveRows();
-            GroupEvaluator.evaluateGroup(this, sorted.rows, sorted, storage.getWorkers());
+            GroupEvaluator.evaluateGroup(this, sorted.rows, sorted, resources.getWorkers());
         }
     }
 
@@ -272,8 +272,8 @@ final class Layer extends GraphNode implements AutoCloseable {
     }
 
     private int computeSet(int row, int currentSet, boolean usesInternalInputs) {
-        addInputs(row, usesInternalInputs, storage.getWorkers().getWriter());
-        return storage.getUnion().finishUnion(currentSet);
+        addInputs(row, usesInternalInputs, resources.getWorkers().getWriter());
+        return resources.getUnion().finishUnion(currentSet);
     }
 
     private void addInputs(int row, boolean usesInternalInputs, Worker worker) {
@@ -313,7 +313,7 @@ final class Layer extends GraphNode implements AutoCloseable {
             int row = (int) (savedSets.get(index) >>> 32);
             int savedSet = (int) savedSets.get(index);
             int currentSet = getSet(row);
-            if (!storage.getUnion().hasEqualMembers(savedSet, currentSet)) {
+            if (!resources.getUnion().hasEqualMembers(savedSet, currentSet)) {
                 propagateChange(externalOutputs, row, savedSet, currentSet);
             } else if (savedSet != currentSet) {
                 assignSet(row, currentSet, savedSet);
@@ -322,7 +322,7 @@ final class Layer extends GraphNode implements AutoCloseable {
         }
         savedRows.clear();
         savedSets.close();
-        savedSets = storage.createSpillArray();
+        savedSets = resources.createSpillArray();
     }
 
     void clearInvalidRows() {
@@ -337,7 +337,7 @@ final class Layer extends GraphNode implements AutoCloseable {
             return;
         }
         reserveRows();
-        storage.getWorkers().processRanges(toRow - fromRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
+        resources.getWorkers().processRanges(toRow - fromRow, LOADED_ROWS_PER_TASK, (worker, first, end) -> {
             SetChanges group = new SetChanges(
                     IntStream.range(fromRow + first, fromRow + end).toArray());
             for (int start = 0; start < end - first; start += Prefetcher.GROUP_SIZE) {

@@ -8,7 +8,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.PagedArray;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.ParallelTasks;
@@ -39,7 +39,7 @@ final class StoredTable {
     /** The set of offices that have each row in their slice. The array belongs to a {@link Layer}. */
     PagedArray sliceSets;
 
-    private final Storage storage;
+    private final StoreResources resources;
 
     /** For each block of 16 rows, the horizon of its latest version. */
     private final PagedArray blockHorizons;
@@ -57,18 +57,18 @@ final class StoredTable {
 
     private int queuedWriteCount;
 
-    StoredTable(Region region, Table table, Storage storage) {
+    StoredTable(Region region, Table table, StoreResources resources) {
         this.table = table;
-        this.storage = storage;
+        this.resources = resources;
         PagedMemory memory = region.getMemory();
-        index = storage.getRegions().getIndex(region);
+        index = resources.getRegions().getIndex(region);
         index.setKeyExtractor(image -> RowWriter.extractKey(this.table, image));
         sliceSets = memory.createArray();
         layoutHistory = new LayoutHistory(memory);
         blockHorizons = memory.createArray();
         partitions = memory.createArray();
 
-        changes = new TableChanges(storage);
+        changes = new TableChanges(resources);
     }
 
     int getRowLimit() {
@@ -80,12 +80,12 @@ final class StoredTable {
     }
 
     byte[] readImage(int row) {
-        return storage.getImages().readImage(index.getAddress(row));
+        return resources.getImages().readImage(index.getAddress(row));
     }
 
     /** Switches to {@code next}. If its layout differs, reads convert the images as {@link LayoutHistory} describes. */
     void bindTable(Table next) {
-        layoutHistory.recordChange(table, next, storage.getPosition().horizon() + 1);
+        layoutHistory.recordChange(table, next, resources.getPosition().horizon() + 1);
         if (!TableDiff.between(table, next).keepsImages()) {
             index.changeLayout(table, next);
         }
@@ -222,7 +222,7 @@ final class StoredTable {
         } else {
             valueUpdates.remove(row);
         }
-        long horizon = storage.getPosition().horizon() + 1;
+        long horizon = resources.getPosition().horizon() + 1;
         index.writeImage(row, image, horizon, write.comparedAddress == ABSENT ? horizon : write.createdHorizon);
         changes.recordRow(row, write.comparedAddress, getSet(row));
         blockHorizons.setLong(row >> BLOCK_SHIFT, horizon);
@@ -294,7 +294,7 @@ final class StoredTable {
     /** Tests the sets in a loop of their own, so that their cache misses overlap. {@code sets} is a buffer. */
     private void scanRun(int firstRow, int rowCount, int slot, int[] sets, Slices.RowConsumer consumer) {
         sliceSets.copyInts(firstRow, rowCount, sets);
-        OfficeSets officeSets = storage.getSets();
+        OfficeSets officeSets = resources.getSets();
         int lastSet = OfficeSets.EMPTY;
         int containsSlot = 0;
         int memberCount = 0;

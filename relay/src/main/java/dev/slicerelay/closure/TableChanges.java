@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.SpillArray;
 
 /** The state before the batch of each row of one table that the batch has touched, in the order of first touch. */
@@ -8,12 +8,12 @@ final class TableChanges implements AutoCloseable {
     /** The touched rows. */
     final RowSet rows = new RowSet();
 
-    private final Storage storage;
+    private final StoreResources resources;
     private SpillArray entries;
 
-    TableChanges(Storage storage) {
-        this.storage = storage;
-        entries = storage.createSpillArray();
+    TableChanges(StoreResources resources) {
+        this.resources = resources;
+        entries = resources.createSpillArray();
     }
 
     /** Records the row's state, unless the batch has touched the row before. */
@@ -43,7 +43,7 @@ final class TableChanges implements AutoCloseable {
     void clear() {
         rows.clear();
         entries.close();
-        entries = storage.createSpillArray();
+        entries = resources.createSpillArray();
     }
 
     @Override

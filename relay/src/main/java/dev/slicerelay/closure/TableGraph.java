@@ -10,7 +10,7 @@ import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Rule;
 import dev.slicerelay.store.Region;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.KeyIndex;
 import java.util.ArrayList;
@@ -39,31 +39,32 @@ final class TableGraph {
     /** The masks that depend on row values. */
     final List<RuleMask> masks = new ArrayList<>();
 
-    private final Storage storage;
+    private final StoreResources resources;
     private RowReader reader;
     private RowReader oldReader;
 
     /** The region of the layer that determines the slices, or null until the batch that adds the table commits. */
     private @Nullable Region sliceRegion;
 
-    private TableGraph(Region region, Table table, Storage storage) {
+    private TableGraph(Region region, Table table, StoreResources resources) {
         this.region = region;
-        this.storage = storage;
-        rows = new StoredTable(region, table, storage);
+        this.resources = resources;
+        rows = new StoredTable(region, table, resources);
         index = rows.index;
         changes = rows.changes;
         reader = createReader();
         oldReader = createReader();
     }
 
-    static TableGraph createEmpty(Table table, Storage storage) {
-        return new TableGraph(storage.getRegions().createRegion(Region.Kind.INDEX), table, storage);
+    static TableGraph createEmpty(Table table, StoreResources resources) {
+        return new TableGraph(resources.getRegions().createRegion(Region.Kind.INDEX), table, resources);
     }
 
     /** Returns the restored table that {@link #writeState} described, with its slices and without nodes. */
-    static TableGraph readState(ByteReader input, Table table, Storage storage) {
-        TableGraph restored = new TableGraph(storage.getRegions().getRegion((int) input.readVarint()), table, storage);
-        restored.setSliceRegion(storage.getRegions().getRegion((int) input.readVarint()));
+    static TableGraph readState(ByteReader input, Table table, StoreResources resources) {
+        TableGraph restored =
+                new TableGraph(resources.getRegions().getRegion((int) input.readVarint()), table, resources);
+        restored.setSliceRegion(resources.getRegions().getRegion((int) input.readVarint()));
         return restored;
     }
 
@@ -99,7 +100,7 @@ final class TableGraph {
         if (sliceRegion == null) {
             changes.clear();
         } else if (!sliceRegion.equals(layer.region)) {
-            LayerDifference.recordRows(rows, layer, storage.getWorkers());
+            LayerDifference.recordRows(rows, layer, resources.getWorkers());
         }
         setSliceRegion(layer.region);
     }
@@ -112,7 +113,7 @@ final class TableGraph {
     /** Adds rows while no node covers any row of the table. */
     void loadPendingRows(int partition, List<byte[]> images) {
         images.forEach(image -> rows.queueWrite(partition, null, image));
-        applyQueuedWrites(storage.getWorkers().getWriter().prefetcher());
+        applyQueuedWrites(resources.getWorkers().getWriter().prefetcher());
         changes.clear();
         rows.clearValueUpdates();
     }
@@ -193,7 +194,7 @@ final class TableGraph {
         Row columns = readColumns(row, reader);
         boolean isUpdate = columns != null && oldAddress != ABSENT;
         if (isUpdate) {
-            oldReader.wrap(storage.getImages().readImage(oldAddress));
+            oldReader.wrap(resources.getImages().readImage(oldAddress));
         } else {
             invalidateRow(row);
         }

@@ -62,7 +62,7 @@ final class Auditor {
 
     private record Request(boolean repair, CompletableFuture<AuditResult> result) {}
 
-    private record Audit(SliceView view, Comparison comparison, DifferenceReport report, Inspection inspection) {
+    private record Audit(SliceView view, Comparison comparison, DifferenceReport report, ComparisonExchange exchange) {
         boolean tryProcessAnswer(byte[] answer) {
             if (!view.tryResume()) {
                 return false;
@@ -137,7 +137,7 @@ final class Auditor {
                             !queuedRequests.isEmpty() && !wasRevoked,
                             report),
                     report,
-                    new Inspection(link, runtime.createId()));
+                    new ComparisonExchange(link, runtime.createId()));
             backoffCount = latestReport.get().auditRequested() ? Math.min(MAX_BACKOFF_COUNT, backoffCount + 1) : 0;
             activeRequests.addAll(queuedRequests);
             queuedRequests.clear();
@@ -152,9 +152,9 @@ final class Auditor {
         }
     }
 
-    void onInventoryPage(Message.InventoryPage page) {
+    void onComparisonPage(Message.ComparisonPage page) {
         Audit current = audit;
-        byte[] answer = current == null ? null : current.inspection().addPage(page);
+        byte[] answer = current == null ? null : current.exchange().addPage(page);
         if (current != null && answer != null) {
             processAnswer(current, answer);
         }
@@ -189,7 +189,7 @@ final class Auditor {
         ledger = successor;
     }
 
-    /** Abandons the audit in progress, and queues its requests again. The caller ends the office's inspection. */
+    /** Abandons the audit in progress, and queues its requests again. The caller ends the office's comparison. */
     void cancelAudit() {
         Audit current = audit;
         if (current != null) {
@@ -243,7 +243,7 @@ final class Auditor {
     private void continueAudit(Audit current) {
         lastQueryNanos = runtime.getNanos();
         if (!current.comparison().isComplete()) {
-            current.inspection().sendQuery(current.comparison().getQuery());
+            current.exchange().sendQuery(current.comparison().getQuery());
             return;
         }
         audit = null;
@@ -261,7 +261,7 @@ final class Auditor {
                             .map(DifferenceReport.Sample::table)
                             .distinct()
                             .toList());
-            // The repair's inspection ends this one. An office that disconnects before then requests a new audit.
+            // The repair's comparison ends this one. An office that disconnects before then requests a new audit.
             unrepairedResult = result;
             unrepairedTables = report.getTables();
             backoffCount = 0;
@@ -269,7 +269,7 @@ final class Auditor {
                 completeRequests(result);
             }
         } else {
-            current.inspection().sendEnd();
+            current.exchange().sendEnd();
             completeRequests(result);
         }
     }

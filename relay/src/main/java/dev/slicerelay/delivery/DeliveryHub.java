@@ -31,7 +31,7 @@ public final class DeliveryHub implements SessionAcceptor {
     private final Map<String, Session> suspendedSessions = new ConcurrentSkipListMap<>();
 
     /** The requests for the next connection of an office. */
-    private final Map<String, CompletableFuture<InspectionSession>> inspectionRequests = new ConcurrentSkipListMap<>();
+    private final Map<String, CompletableFuture<ComparisonSession>> comparisonRequests = new ConcurrentSkipListMap<>();
 
     private volatile BiConsumer<Position, Set<String>> officeListener = (_, _) -> {};
 
@@ -123,11 +123,11 @@ public final class DeliveryHub implements SessionAcceptor {
 
     @Override
     public Link.Listener openSession(Message.Hello hello, Grant grant, Link link) {
-        CompletableFuture<InspectionSession> request = inspectionRequests.get(hello.officeId());
+        CompletableFuture<ComparisonSession> request = comparisonRequests.get(hello.officeId());
         if (request != null
                 && grant.scope() != Grant.Scope.SUSPENDED
                 && hello.availability() == Message.Hello.Availability.AVAILABLE
-                && request.complete(new InspectionSession(link, hello, runtime.createId()))) {
+                && request.complete(new ComparisonSession(link, hello, runtime.createId()))) {
             return request.join();
         }
         boolean suspended = grant.scope() == Grant.Scope.SUSPENDED;
@@ -155,13 +155,13 @@ public final class DeliveryHub implements SessionAcceptor {
     }
 
     /** Ends the office's session, and takes its next connection. The caller cancels the result or closes its value. */
-    public CompletableFuture<InspectionSession> requestInspection(String officeId) {
-        CompletableFuture<InspectionSession> request = new CompletableFuture<>();
-        inspectionRequests.put(officeId, request);
-        var _ = request.whenComplete((_, _) -> inspectionRequests.remove(officeId, request));
+    public CompletableFuture<ComparisonSession> requestComparison(String officeId) {
+        CompletableFuture<ComparisonSession> request = new CompletableFuture<>();
+        comparisonRequests.put(officeId, request);
+        var _ = request.whenComplete((_, _) -> comparisonRequests.remove(officeId, request));
         Session session = sessions.get(officeId);
         if (session != null) {
-            session.terminate(Message.Rejection.Reason.UNAVAILABLE, "an operator has requested an inspection");
+            session.terminate(Message.Rejection.Reason.UNAVAILABLE, "an operator has requested a comparison");
         }
         return request;
     }

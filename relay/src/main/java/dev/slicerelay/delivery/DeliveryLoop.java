@@ -136,7 +136,11 @@ final class DeliveryLoop {
     }
 
     /** Starts at the position in {@code hello}, and continues the previous session's work if it still applies. */
-    void start(Message.Hello hello, int officeSlot, boolean isPositionUsable, CompletableFuture<Work> inheritedWork) {
+    void start(
+            Message.Hello hello,
+            int officeSlot,
+            boolean isPositionUsable,
+            CompletableFuture<DeliveryWork> inheritedWork) {
 
         position = hello.report().position();
         cursor = position;
@@ -148,7 +152,7 @@ final class DeliveryLoop {
                 work.close();
                 enterState(new Idle());
                 poll();
-            } else if (work instanceof Work.Sending(Transfer transfer, var _)
+            } else if (work instanceof DeliveryWork.Sending(Transfer transfer, var _)
                     && hello.transferId() == transfer.getId()) {
                 beginTransfer(transfer, hello.spooledChunkCount());
             } else {
@@ -158,12 +162,12 @@ final class DeliveryLoop {
     }
 
     /** Stops permanently, and returns the unfinished work. */
-    CompletableFuture<Work> stop() {
-        CompletableFuture<Work> work = state.getUnfinishedWork();
+    CompletableFuture<DeliveryWork> stop() {
+        CompletableFuture<DeliveryWork> work = state.getUnfinishedWork();
         enterState(new Stopped());
         auditor.stop();
         releaseTurn();
-        return work.thenApply(Work::retainResumablePart);
+        return work.thenApply(DeliveryWork::retainResumablePart);
     }
 
     /** See {@link Auditor#requestAudit}. */
@@ -252,7 +256,7 @@ final class DeliveryLoop {
             observer.onDelivered(
                     transfer.getSentRowCount(), transfer.getSentByteCount(), ledger.computeLagMillis(cursor));
         }
-        if (transfer.isFromInventory()) {
+        if (transfer.isFromComparison()) {
             positionUsable = true;
             auditor.onReconciled(comparedAllTables);
         }
@@ -270,16 +274,16 @@ final class DeliveryLoop {
         poll();
     }
 
-    void onInventoryPage(Message.InventoryPage page) {
-        auditor.onInventoryPage(page);
-        if (state instanceof AwaitingAnswer(Reconciliation reconciliation, Inspection inspection)) {
-            byte[] answer = inspection.addPage(page);
+    void onComparisonPage(Message.ComparisonPage page) {
+        auditor.onComparisonPage(page);
+        if (state instanceof AwaitingAnswer(Reconciliation reconciliation, ComparisonExchange exchange)) {
+            byte[] answer = exchange.addPage(page);
             if (answer != null) {
-                processAnswer(reconciliation, inspection, answer);
+                processAnswer(reconciliation, exchange, answer);
             }
         } else if (state instanceof ProcessingAnswer processing) {
-            // No query is outstanding, so this throws if the page belongs to the inspection.
-            processing.inspection().addPage(page);
+            // No query is outstanding, so this throws if the page belongs to the comparison.
+            processing.exchange().addPage(page);
         }
     }
 
@@ -349,7 +353,7 @@ final class DeliveryLoop {
             return;
         }
         phase = Phase.LIVE;
-        // A migration ends the office's inspections.
+        // A migration ends the office's comparisons.
         if (!schema.needsMigration()) {
             auditor.startIfDue(fromHorizon, slot);
         }
@@ -377,34 +381,34 @@ final class DeliveryLoop {
         }
     }
 
-    private void beginWork(Work work) {
+    private void beginWork(DeliveryWork work) {
         enterState(new Working(CompletableFuture.completedFuture(work)));
         switch (work) {
-            case Work.None _ -> throw new IllegalStateException("a worker returned no work");
-            case Work.Comparing(Reconciliation reconciliation) -> {
+            case DeliveryWork.None _ -> throw new IllegalStateException("a worker returned no work");
+            case DeliveryWork.Comparing(Reconciliation reconciliation) -> {
                 auditor.cancelAudit();
-                sendQuery(reconciliation, new Inspection(link, reconciliation.getId()));
+                sendQuery(reconciliation, new ComparisonExchange(link, reconciliation.getId()));
             }
-            case Work.Sending sending -> beginTransfer(sending.transfer(), 0);
+            case DeliveryWork.Sending sending -> beginTransfer(sending.transfer(), 0);
         }
     }
 
-    private void sendQuery(Reconciliation reconciliation, Inspection inspection) {
+    private void sendQuery(Reconciliation reconciliation, ComparisonExchange exchange) {
         phase = reconciliation.getPhase();
         comparedAllTables = !reconciliation.isPartial();
-        enterState(new AwaitingAnswer(reconciliation, inspection));
-        inspection.sendQuery(reconciliation.getQuery());
+        enterState(new AwaitingAnswer(reconciliation, exchange));
+        exchange.sendQuery(reconciliation.getQuery());
     }
 
-    private void processAnswer(Reconciliation reconciliation, Inspection inspection, byte[] answer) {
-        CompletableFuture<Work> result = new Work.Comparing(reconciliation)
+    private void processAnswer(Reconciliation reconciliation, ComparisonExchange exchange, byte[] answer) {
+        CompletableFuture<DeliveryWork> result = new DeliveryWork.Comparing(reconciliation)
                 .continueOn(runtime.planningExecutor(), () -> planner.processAnswer(reconciliation, answer));
-        enterState(new ProcessingAnswer(result, inspection));
+        enterState(new ProcessingAnswer(result, exchange));
         continueAfter(result, true, next -> {
-            if (next instanceof Work.Comparing) {
-                sendQuery(reconciliation, inspection);
+            if (next instanceof DeliveryWork.Comparing) {
+                sendQuery(reconciliation, exchange);
             } else {
-                inspection.sendEnd();
+                exchange.sendEnd();
                 beginWork(next);
             }
         });
@@ -457,7 +461,7 @@ final class DeliveryLoop {
         if (gate.needsRemovalCheck(transfer)) {
             runTransferStep(chooseLiveExecutor(expectedRowCount), transfer, () -> {
                 gate.checkRemovals(transfer);
-                return new Work.Sending(transfer);
+                return new DeliveryWork.Sending(transfer);
             });
         } else if (transfer.isComplete()) {
             currentThrottle.releaseTurn();
@@ -490,17 +494,17 @@ final class DeliveryLoop {
         runTransferStep(
                 phase == Phase.LIVE ? chooseLiveExecutor(expectedRowCount) : runtime.bulkExecutor(),
                 transfer,
-                () -> new Work.Sending(transfer, transfer.encodeChunks(options.turnBytes())));
+                () -> new DeliveryWork.Sending(transfer, transfer.encodeChunks(options.turnBytes())));
     }
 
     /** Runs {@code step}, which returns either the same transfer or the work that replaces it. */
-    private void runTransferStep(Executor worker, Transfer transfer, Supplier<Work> step) {
+    private void runTransferStep(Executor worker, Transfer transfer, Supplier<DeliveryWork> step) {
         long startByteCount = transfer.getSentByteCount();
-        awaitWork(new Work.Sending(transfer).continueOn(worker, step), transfer.isStale(), next -> {
-            if (next instanceof Work.Sending && transfer.isAwaitingBudget()) {
+        awaitWork(new DeliveryWork.Sending(transfer).continueOn(worker, step), transfer.isStale(), next -> {
+            if (next instanceof DeliveryWork.Sending && transfer.isAwaitingBudget()) {
                 requireNonNull(throttle).releaseTurn();
                 executor.scheduleTask(() -> continueTransfer(transfer), BUDGET_POLL_NANOS);
-            } else if (next instanceof Work.Sending sending) {
+            } else if (next instanceof DeliveryWork.Sending sending) {
                 requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
                 sending.chunks().forEach(link::send);
                 continueTransfer(transfer);
@@ -516,18 +520,20 @@ final class DeliveryLoop {
                 : runtime.liveExecutor();
     }
 
-    private void planOnWorker(Executor worker, Supplier<Work> task) {
+    private void planOnWorker(Executor worker, Supplier<DeliveryWork> task) {
         awaitWork(CompletableFuture.supplyAsync(task, worker), true, this::beginWork);
     }
 
-    private void awaitWork(CompletableFuture<Work> result, boolean readsHead, Consumer<Work> continuation) {
+    private void awaitWork(
+            CompletableFuture<DeliveryWork> result, boolean readsHead, Consumer<DeliveryWork> continuation) {
         enterState(new Working(result));
         continueAfter(result, readsHead, continuation);
     }
 
     /** If the ledger has a successor by then, discards a {@code result} that failed or {@code readsHead}. */
-    private void continueAfter(CompletableFuture<Work> result, boolean readsHead, Consumer<Work> continuation) {
-        executor.continueAfter(result.exceptionally(_ -> new Work.None()), work -> {
+    private void continueAfter(
+            CompletableFuture<DeliveryWork> result, boolean readsHead, Consumer<DeliveryWork> continuation) {
+        executor.continueAfter(result.exceptionally(_ -> new DeliveryWork.None()), work -> {
             if (ledger.hasSuccessor() && (readsHead || result.isCompletedExceptionally())) {
                 work.close();
                 releaseTurn();

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
-/** Turns one office's differences in the ledger into {@link Work}. It has no mutable state, so workers may call it. */
+/** Turns one office's differences in the ledger into {@link DeliveryWork}. It has no mutable state, so workers may call it. */
 final class DeliveryPlanner {
     private final Ledger ledger;
     private final ChunkEncoder encoder;
@@ -28,43 +28,43 @@ final class DeliveryPlanner {
     }
 
     /** Returns whether the work of an earlier session applies to the office that sent {@code hello}. */
-    boolean canResume(Work work, Message.Hello hello) {
+    boolean canResume(DeliveryWork work, Message.Hello hello) {
         Position position = hello.report().position();
         return switch (work) {
-            case Work.None _ -> false;
-            case Work.Sending(Transfer transfer, var _) ->
+            case DeliveryWork.None _ -> false;
+            case DeliveryWork.Sending(Transfer transfer, var _) ->
                 transfer.isResumableBy(hello)
                         && transfer.getLedger().equals(ledger)
                         && transfer.getFrom().equals(position);
-            case Work.Comparing(Reconciliation reconciliation) ->
+            case DeliveryWork.Comparing(Reconciliation reconciliation) ->
                 hello.transferId() == reconciliation.getId()
                         && reconciliation.getLedger().equals(ledger)
                         && reconciliation.getFrom().equals(position);
         };
     }
 
-    Work createReconciliation(Position from) {
+    DeliveryWork createReconciliation(Position from) {
         return createReconciliation(from, new Scope.AllTables());
     }
 
     /** Compares {@code tableSets} and the tables that the ledger cannot catch up from {@code from}, or all tables if that is none. */
-    Work createPartialReconciliation(Position from, BitSet... tableSets) {
+    DeliveryWork createPartialReconciliation(Position from, BitSet... tableSets) {
         BitSet tables = ledger.findTablesToCompare(from);
         Arrays.stream(tableSets).forEach(tables::or);
         return createReconciliation(from, tables.isEmpty() ? new Scope.AllTables() : new Scope.SomeTables(tables));
     }
 
-    private Work createReconciliation(Position from, Scope scope) {
-        return new Work.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), scope));
+    private DeliveryWork createReconciliation(Position from, Scope scope) {
+        return new DeliveryWork.Comparing(new Reconciliation(ledger, officeId, from, idGenerator.getAsLong(), scope));
     }
 
     /** Takes ownership of {@code plan}, which is small enough to resend instead of resuming. */
-    Work createInlineTransfer(Position from, Plan plan) {
+    DeliveryWork createInlineTransfer(Position from, Plan plan) {
         return createTransfer(from, Transfer.INLINE_ID, Phase.LIVE, plan);
     }
 
     /** Plans a live delivery, and closes {@code changes}. */
-    Work planRecentChanges(Position from, RecentChanges changes) {
+    DeliveryWork planRecentChanges(Position from, RecentChanges changes) {
         try (changes) {
             return createTransfer(from, idGenerator.getAsLong(), Phase.LIVE, ledger.planRecentChanges(changes));
         }
@@ -89,7 +89,7 @@ final class DeliveryPlanner {
     }
 
     /** Plans the changes after {@code cursor}, or a reconciliation if the ledger no longer has them. */
-    Work planCatchUp(Position from, Position cursor) {
+    DeliveryWork planCatchUp(Position from, Position cursor) {
         Plan plan = ledger.planCatchUp(officeId, cursor);
         return plan == null
                 ? createPartialReconciliation(from)
@@ -97,25 +97,25 @@ final class DeliveryPlanner {
     }
 
     /** Extends a stale transfer to the present, or replaces it with a reconciliation if the ledger no longer has the changes. */
-    Work appendCatchUp(Transfer transfer) {
+    DeliveryWork appendCatchUp(Transfer transfer) {
         if (transfer.appendCatchUp()) {
-            return new Work.Sending(transfer);
+            return new DeliveryWork.Sending(transfer);
         }
         transfer.close();
         return createReconciliation(transfer.getFrom());
     }
 
     /** Returns the reconciliation if it has another query. Otherwise closes it, and returns the transfer of the difference. */
-    Work processAnswer(Reconciliation reconciliation, byte[] answer) {
+    DeliveryWork processAnswer(Reconciliation reconciliation, byte[] answer) {
         Plan plan = reconciliation.processAnswer(answer);
         if (plan == null) {
-            return new Work.Comparing(reconciliation);
+            return new DeliveryWork.Comparing(reconciliation);
         }
         reconciliation.close();
         return createTransfer(reconciliation.getFrom(), reconciliation.getId(), reconciliation.getPhase(), plan);
     }
 
-    private Work createTransfer(Position from, long transferId, Phase phase, Plan plan) {
-        return new Work.Sending(new Transfer(ledger, encoder, officeId, from, transferId, phase, plan));
+    private DeliveryWork createTransfer(Position from, long transferId, Phase phase, Plan plan) {
+        return new DeliveryWork.Sending(new Transfer(ledger, encoder, officeId, from, transferId, phase, plan));
     }
 }

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * @param catchUpExecutor plans small catch-ups, so that they do not queue behind large ones
  * @param planningExecutor plans large catch-ups, reconciliations and first loads
  * @param bulkExecutor encodes them
- * @param auditExecutor compares the inventories of current offices
+ * @param auditExecutor compares the rows of current offices
  */
 public record DeliveryRuntime(
         LongSupplier nanoClock,

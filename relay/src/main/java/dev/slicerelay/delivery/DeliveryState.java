@@ -8,13 +8,14 @@ sealed interface DeliveryState {
     record Idle() implements DeliveryState {}
 
     /** A delivery is being planned or encoded, or the previous session is handing over its work. */
-    record Working(CompletableFuture<Work> result) implements DeliveryState {}
+    record Working(CompletableFuture<DeliveryWork> result) implements DeliveryState {}
 
-    /** The office must answer an inventory query. */
-    record AwaitingAnswer(Reconciliation reconciliation, Inspection inspection) implements DeliveryState {}
+    /** The office must answer a comparison query. */
+    record AwaitingAnswer(Reconciliation reconciliation, ComparisonExchange exchange) implements DeliveryState {}
 
     /** A worker compares the office's answer with its slice. */
-    record ProcessingAnswer(CompletableFuture<Work> result, Inspection inspection) implements DeliveryState {}
+    record ProcessingAnswer(CompletableFuture<DeliveryWork> result, ComparisonExchange exchange)
+            implements DeliveryState {}
 
     /** The link's outbound buffer is full. */
     record AwaitingWritable(Transfer transfer) implements DeliveryState {}
@@ -60,16 +61,19 @@ sealed interface DeliveryState {
     }
 
     /** Returns the work that a later session could continue. */
-    default CompletableFuture<Work> getUnfinishedWork() {
+    default CompletableFuture<DeliveryWork> getUnfinishedWork() {
         return switch (this) {
-            case Idle _, Stopped _ -> Work.createNone();
+            case Idle _, Stopped _ -> DeliveryWork.createNone();
             case Working working -> working.result();
             case ProcessingAnswer processing -> processing.result();
             case AwaitingAnswer awaiting ->
-                CompletableFuture.completedFuture(new Work.Comparing(awaiting.reconciliation()));
-            case AwaitingWritable awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
-            case AwaitingTurn awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
-            case AwaitingAck awaiting -> CompletableFuture.completedFuture(new Work.Sending(awaiting.transfer()));
+                CompletableFuture.completedFuture(new DeliveryWork.Comparing(awaiting.reconciliation()));
+            case AwaitingWritable awaiting ->
+                CompletableFuture.completedFuture(new DeliveryWork.Sending(awaiting.transfer()));
+            case AwaitingTurn awaiting ->
+                CompletableFuture.completedFuture(new DeliveryWork.Sending(awaiting.transfer()));
+            case AwaitingAck awaiting ->
+                CompletableFuture.completedFuture(new DeliveryWork.Sending(awaiting.transfer()));
         };
     }
 }

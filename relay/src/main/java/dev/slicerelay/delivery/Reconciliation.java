@@ -6,7 +6,7 @@ import dev.slicerelay.ledger.Plan;
 import dev.slicerelay.ledger.PlanBuilder;
 import dev.slicerelay.ledger.SliceView;
 import dev.slicerelay.model.Position;
-import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.ComparisonQuery;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,7 @@ final class Reconciliation implements AutoCloseable {
         return ledger;
     }
 
-    /** Returns the id of its inspections and of the transfer that follows them. */
+    /** Returns the id of its comparisons and of the transfer that follows them. */
     long getId() {
         return id;
     }
@@ -68,15 +68,18 @@ final class Reconciliation implements AutoCloseable {
         return isEmpty ? SessionStatus.Phase.LOADING : SessionStatus.Phase.RECONCILING;
     }
 
-    InventoryQuery getQuery() {
+    ComparisonQuery getQuery() {
         if (comparison != null) {
             return comparison.getQuery();
         }
         return switch (scope) {
             case Scope.AllTables _ -> Comparison.createFirstQuery(ledger.getSchema(), true);
             case Scope.SomeTables(BitSet tables) ->
-                new InventoryQuery(
-                        tables.stream().mapToObj(InventoryQuery.Scope::forTable).toList(), true);
+                new ComparisonQuery(
+                        tables.stream()
+                                .mapToObj(ComparisonQuery.Scope::forTable)
+                                .toList(),
+                        true);
         };
     }
 

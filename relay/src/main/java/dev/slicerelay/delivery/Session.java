@@ -50,7 +50,7 @@ final class Session implements Link.Listener {
     private final SessionExecutor executor;
     private final long connectedNanos;
 
-    private SessionState state = new Admitting(Work.createNone());
+    private SessionState state = new Admitting(DeliveryWork.createNone());
     private OfficeReport report;
     private long lastMessageNanos;
     private int pendingExceptionPages;
@@ -174,8 +174,8 @@ final class Session implements Link.Listener {
                 report = ack.report();
                 serving.loop().onAck(report);
             }
-            case Message.InventoryPage page
-            when state instanceof Serving serving -> serving.loop().onInventoryPage(page);
+            case Message.ComparisonPage page
+            when state instanceof Serving serving -> serving.loop().onComparisonPage(page);
             case Message.FreshnessCheck check
             when state instanceof Serving serving -> serving.loop().onFreshnessCheck(check);
             case Message.ExceptionPage page -> {
@@ -230,7 +230,7 @@ final class Session implements Link.Listener {
         link.flush();
         DeliveryLoop loop =
                 loopFactory.createLoop(link, executor, ledger, schema, hello.officeId(), grant, () -> report);
-        CompletableFuture<Work> inheritedWork = suspendWork();
+        CompletableFuture<DeliveryWork> inheritedWork = suspendWork();
         enterState(new Serving(loop));
         loop.start(
                 hello,
@@ -304,10 +304,10 @@ final class Session implements Link.Listener {
         }
         status = computeStatus();
         executor.shutDown();
-        CompletableFuture<Work> work = suspendWork();
+        CompletableFuture<DeliveryWork> work = suspendWork();
         enterState(new Closed(work));
         observer.onSessionClosed(status);
-        if (work.isDone() && work.resultNow() instanceof Work.None) {
+        if (work.isDone() && work.resultNow() instanceof DeliveryWork.None) {
             discardWork();
         } else {
             link.schedule(this::discardWork, RESUME_TIMEOUT_NANOS);
@@ -315,8 +315,8 @@ final class Session implements Link.Listener {
     }
 
     /** Ends this session in favour of a newer one of the same office. Any thread may call it. */
-    private CompletableFuture<Work> takeWork(Grant nextGrant) {
-        return Work.createNone()
+    private CompletableFuture<DeliveryWork> takeWork(Grant nextGrant) {
+        return DeliveryWork.createNone()
                 .thenComposeAsync(
                         _ -> {
                             rejectOffice(Rejection.Reason.UNAVAILABLE, "the office has opened another connection");
@@ -330,12 +330,12 @@ final class Session implements Link.Listener {
 
     private void discardWork() {
         releaseHandler.accept(this);
-        var _ = releaseWork().thenAccept(Work::close);
+        var _ = releaseWork().thenAccept(DeliveryWork::close);
     }
 
     /** Returns the work of a closed session, at most once. */
-    private CompletableFuture<Work> releaseWork() {
-        CompletableFuture<Work> work = suspendWork();
+    private CompletableFuture<DeliveryWork> releaseWork() {
+        CompletableFuture<DeliveryWork> work = suspendWork();
         if (!(state instanceof Released)) {
             enterState(new Released());
         }
@@ -343,12 +343,12 @@ final class Session implements Link.Listener {
     }
 
     /** Returns the work of the current state, which the caller is about to leave. */
-    private CompletableFuture<Work> suspendWork() {
+    private CompletableFuture<DeliveryWork> suspendWork() {
         return switch (state) {
             case Admitting admitting -> admitting.inheritedWork();
-            case Serving serving -> serving.loop().stop().exceptionally(_ -> new Work.None());
+            case Serving serving -> serving.loop().stop().exceptionally(_ -> new DeliveryWork.None());
             case Closed closed -> closed.suspendedWork();
-            case Released _ -> Work.createNone();
+            case Released _ -> DeliveryWork.createNone();
         };
     }
 

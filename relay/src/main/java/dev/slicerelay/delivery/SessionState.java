@@ -5,13 +5,13 @@ import java.util.concurrent.CompletableFuture;
 /** The state of a {@link Session}. {@link DeliveryState} refines {@link Serving}. */
 sealed interface SessionState {
     /** The office waits for the relay's next confirmation. The session holds the work of the office's previous session. */
-    record Admitting(CompletableFuture<Work> inheritedWork) implements SessionState {}
+    record Admitting(CompletableFuture<DeliveryWork> inheritedWork) implements SessionState {}
 
     /** The office is admitted, and the loop owns the work. */
     record Serving(DeliveryLoop loop) implements SessionState {}
 
     /** The connection has ended. The session holds the unfinished work until the office reconnects or it expires. */
-    record Closed(CompletableFuture<Work> suspendedWork) implements SessionState {}
+    record Closed(CompletableFuture<DeliveryWork> suspendedWork) implements SessionState {}
 
     /** The work is handed over or discarded. */
     record Released() implements SessionState {}

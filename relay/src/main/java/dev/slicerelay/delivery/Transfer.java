@@ -107,12 +107,12 @@ final class Transfer implements AutoCloseable {
 
     /** Returns whether the plan still fits an office that reports this transfer's start position in {@code hello}. */
     boolean isResumableBy(Message.Hello hello) {
-        // A plan from an inventory fits only the database that was inspected, and a position does not identify that.
-        return id != INLINE_ID && (hello.transferId() == id || !isFromInventory());
+        // A plan from a comparison fits only the database that was compared, and a position does not identify that.
+        return id != INLINE_ID && (hello.transferId() == id || !isFromComparison());
     }
 
     /** Returns whether a reconciliation planned this transfer. */
-    boolean isFromInventory() {
+    boolean isFromComparison() {
         return phase == SessionStatus.Phase.RECONCILING || phase == SessionStatus.Phase.LOADING;
     }
 
@@ -130,7 +130,7 @@ final class Transfer implements AutoCloseable {
         }
         filter.rewindTo(chunkIndex);
         requiredHorizon = connectionHorizon;
-        omitsValues = mayOmitValues && !isFromInventory();
+        omitsValues = mayOmitValues && !isFromComparison();
         return new Message.Begin(
                 from,
                 id,

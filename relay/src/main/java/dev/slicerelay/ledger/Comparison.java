@@ -3,8 +3,8 @@ package dev.slicerelay.ledger;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryQuery.Scope;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonQuery.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,10 +21,10 @@ public final class Comparison implements AutoCloseable {
     private final SpillBuffer storage;
     private final List<TableComparison> tables;
     private final Deque<TableComparison.PendingScope> pending = new ArrayDeque<>();
-    private InventoryQuery query;
+    private ComparisonQuery query;
 
     /** Takes ownership of {@code storage}, and expects the answer to {@code firstQuery}. */
-    Comparison(SliceHasher hasher, InventoryQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
+    Comparison(SliceHasher hasher, ComparisonQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
         this.storage = storage;
         query = firstQuery;
         tables = IntStream.range(0, hasher.getView().getSchema().tables().size())
@@ -33,8 +33,8 @@ public final class Comparison implements AutoCloseable {
     }
 
     /** Returns the query that starts a comparison of all tables of {@code schema}. */
-    public static InventoryQuery createFirstQuery(Schema schema, boolean expectsDifferences) {
-        return new InventoryQuery(
+    public static ComparisonQuery createFirstQuery(Schema schema, boolean expectsDifferences) {
+        return new ComparisonQuery(
                 IntStream.range(0, schema.tables().size())
                         .mapToObj(Scope::forTable)
                         .toList(),
@@ -42,7 +42,7 @@ public final class Comparison implements AutoCloseable {
     }
 
     /** Returns the query whose answer is expected next. */
-    public InventoryQuery getQuery() {
+    public ComparisonQuery getQuery() {
         return query;
     }
 
@@ -66,7 +66,7 @@ public final class Comparison implements AutoCloseable {
             scopes.add(next.scope());
             entryCount += next.entryCount();
         }
-        query = new InventoryQuery(scopes, true);
+        query = new ComparisonQuery(scopes, true);
     }
 
     @Override

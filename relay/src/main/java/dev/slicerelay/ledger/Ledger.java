@@ -10,8 +10,8 @@ import dev.slicerelay.ledger.log.MembershipRecorder;
 import dev.slicerelay.ledger.log.OfficeHistory;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.store.rows.RowImages;
 import java.io.IOException;
@@ -338,7 +338,7 @@ public final class Ledger {
      * @param sharesScans whether to spend memory on scans that the comparisons of other offices can use too
      */
     public Comparison startComparison(
-            SliceView view, InventoryQuery firstQuery, boolean sharesScans, DifferenceSink sink) {
+            SliceView view, ComparisonQuery firstQuery, boolean sharesScans, DifferenceSink sink) {
         SliceHasher hasher = new SliceHasher(
                 view, window, sharesScans && !view.isDetached() ? this::joinSharedScan : Optional::empty);
         return new Comparison(hasher, firstQuery, sink, createSpillBuffer());
@@ -353,7 +353,7 @@ public final class Ledger {
     public void compareRows(SliceView view, RowSource rows, DifferenceSink sink) {
         try (Comparison comparison =
                         startComparison(view, Comparison.createFirstQuery(view.getSchema(), false), false, sink);
-                InventoryScanner scanner = new InventoryScanner(view.getSchema(), rows, createSpillBuffer())) {
+                ComparisonScanner scanner = new ComparisonScanner(view.getSchema(), rows, createSpillBuffer())) {
             while (!comparison.isComplete()) {
                 comparison.processAnswer(scanner.computeAnswer(comparison.getQuery()));
             }

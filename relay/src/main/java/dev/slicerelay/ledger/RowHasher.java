@@ -4,8 +4,8 @@ import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class RowHasher implements Slices.RowConsumer {
     private final RowReader reader;
     private final ImagePrefetcher prefetcher;
 
-    /** Receives a row id, the row's bucket at {@link InventoryQuery#MAX_DEPTH}, and its hash. */
+    /** Receives a row id, the row's bucket at {@link ComparisonQuery#MAX_DEPTH}, and its hash. */
     @FunctionalInterface
     interface HashConsumer {
         void accept(int row, int bucket, long hash);
@@ -52,7 +52,7 @@ final class RowHasher implements Slices.RowConsumer {
     private void hashRow(int row, long address) {
         reader.wrap(images.readImage(address));
         consumer.accept(
-                row, InventoryScanner.computeBucket(table, reader, InventoryQuery.MAX_DEPTH), reader.computeHash());
+                row, ComparisonScanner.computeBucket(table, reader, ComparisonQuery.MAX_DEPTH), reader.computeHash());
         if (keyConsumer != null) {
             keyConsumer.accept(RowWriter.encodeKey(table, reader));
         }

@@ -8,9 +8,9 @@ import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryQuery.Scope;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonQuery.Scope;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.store.memory.Prefetcher;
 import dev.slicerelay.store.rows.RowImages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -75,8 +75,8 @@ final class TableComparison {
 
     /** Reads the answer to {@code scope}, which is {@link Scope#forTable} at first, and returns the scopes that follow. */
     List<PendingScope> processAnswer(Scope scope, ByteReader answer) {
-        if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
-            compareKeys(scope, InventoryScanner.readKeys(table, answer));
+        if (scope.splitBits() == ComparisonQuery.LIST_KEYS) {
+            compareKeys(scope, ComparisonScanner.readKeys(table, answer));
             return List.of();
         }
         if (leafDigests == null) {
@@ -101,12 +101,12 @@ final class TableComparison {
             return;
         }
         int leafCount =
-                Math.clamp(Integer.highestOneBit(remoteRowCount / LEAF_ROW_COUNT), 1, 1 << InventoryQuery.MAX_DEPTH);
+                Math.clamp(Integer.highestOneBit(remoteRowCount / LEAF_ROW_COUNT), 1, 1 << ComparisonQuery.MAX_DEPTH);
         leafDepth = Integer.numberOfTrailingZeros(leafCount);
         ByteBuffer bytes = ByteBuffer.allocate(leafCount * Long.BYTES);
         LongBuffer digests = bytes.asLongBuffer();
         hasher.scanHashes(tableIndex, (_, bucket, hash) -> {
-            int leaf = bucket >>> (InventoryQuery.MAX_DEPTH - leafDepth);
+            int leaf = bucket >>> (ComparisonQuery.MAX_DEPTH - leafDepth);
             digests.put(leaf, digests.get(leaf) + hash + 1);
         });
         if (sumDigests(digests, 0, 0) != remoteDigest) {
@@ -144,13 +144,13 @@ final class TableComparison {
         int splitBits = depth == 0 ? Math.min(leafDepth, MIDDLE_DEPTH) : leafDepth - depth;
         long entriesPerBucket = listsKeys ? differentRowCount / buckets.length + 1 : 1L << splitBits;
         int bucketsPerScope = Math.clamp(
-                (listsKeys ? Comparison.MAX_ANSWER_ENTRY_COUNT : InventoryQuery.MAX_DIGEST_COUNT) / entriesPerBucket,
+                (listsKeys ? Comparison.MAX_ANSWER_ENTRY_COUNT : ComparisonQuery.MAX_DIGEST_COUNT) / entriesPerBucket,
                 1,
-                InventoryQuery.MAX_DIGEST_COUNT);
+                ComparisonQuery.MAX_DIGEST_COUNT);
         List<Scope> scopes = new ArrayList<>();
         for (int start = 0; start < buckets.length; start += bucketsPerScope) {
             int[] part = Arrays.copyOfRange(buckets, start, Math.min(buckets.length, start + bucketsPerScope));
-            scopes.add(new Scope(tableIndex, depth, part, listsKeys ? InventoryQuery.LIST_KEYS : splitBits));
+            scopes.add(new Scope(tableIndex, depth, part, listsKeys ? ComparisonQuery.LIST_KEYS : splitBits));
         }
         if (listsKeys) {
             partitionLocalRows(
@@ -169,7 +169,7 @@ final class TableComparison {
         List<ByteWriter> partitions =
                 Stream.generate(ByteWriter::new).limit(firstBuckets.length).toList();
         hasher.scanHashes(tableIndex, (row, deepestBucket, _) -> {
-            int bucket = deepestBucket >>> (InventoryQuery.MAX_DEPTH - depth);
+            int bucket = deepestBucket >>> (ComparisonQuery.MAX_DEPTH - depth);
             if (differentBuckets.get(bucket)) {
                 int index = Arrays.binarySearch(firstBuckets, bucket);
                 partitions.get(index >= 0 ? index : -index - 2).writeVarint(row);

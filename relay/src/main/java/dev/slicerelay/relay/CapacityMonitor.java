@@ -82,8 +82,8 @@ final class CapacityMonitor implements AutoCloseable {
     private RelaySize estimateSize(Definition definition) throws SQLException {
         List<TableSize> sizes = TableSize.estimateSizes(source, definition.schema());
         Replica.LoadedStore store = replica.getLoadedStore();
-        return store != null && store.mirror().getDefinition().id() == definition.id()
-                ? RelaySize.forStore(store.mirror().getMemoryBytes(), sizes)
+        return store != null && store.sliceStore().getDefinition().id() == definition.id()
+                ? RelaySize.forStore(store.sliceStore().getMemoryBytes(), sizes)
                 : RelaySize.estimateSize(definition, sizes);
     }
 

@@ -117,8 +117,8 @@ final class LocalOperations implements RelayOperations {
         int tableIndex = schema.resolveTable(table);
         try {
             byte[] encodedKey = KeySpelling.parseKey(source, schema.getTable(tableIndex), key);
-            RowExplanation explanation = store.mirror()
-                    .explainRow(store.mirror().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
+            RowExplanation explanation = store.sliceStore()
+                    .explainRow(store.sliceStore().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
             return new RowStatusReader(source, store.ledger(), officeId, tableIndex)
                     .readStatus(encodedKey, explanation);
         } catch (SQLException e) {

@@ -4,16 +4,16 @@ import dev.slicerelay.admin.RelayOperations.Difference;
 import dev.slicerelay.admin.RelayOperations.DifferenceKind;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.SourceSlice;
+import dev.slicerelay.delivery.ComparisonSession;
 import dev.slicerelay.delivery.DeliveryHub;
-import dev.slicerelay.delivery.InspectionSession;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryQuery.Scope;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonQuery.Scope;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import java.nio.ByteBuffer;
@@ -55,13 +55,13 @@ final class LostRowFinder {
     void findLostRows(String officeId, Consumer<List<Difference>> parts) throws SQLException {
         Definition definition = Installation.readDefinition(source);
         Schema schema = definition.getOfficeSchema();
-        CompletableFuture<InspectionSession> request = hub.requestInspection(officeId);
+        CompletableFuture<ComparisonSession> request = hub.requestComparison(officeId);
         try {
-            InspectionSession office = awaitOffice(officeId, request, parts);
+            ComparisonSession office = awaitOffice(officeId, request, parts);
             office.start(schema);
             SourceSlice.readSlice(source, definition, officeId, rows -> {
-                try (InventoryScanner slice =
-                        new InventoryScanner(schema, rows, new SpillBuffer(spillDirectory, 1 << 20))) {
+                try (ComparisonScanner slice =
+                        new ComparisonScanner(schema, rows, new SpillBuffer(spillDirectory, 1 << 20))) {
                     for (int table = 0; table < schema.tables().size(); table++) {
                         compareTable(schema.getTable(table), table, office, slice, parts);
                     }
@@ -74,8 +74,8 @@ final class LostRowFinder {
         }
     }
 
-    private static InspectionSession awaitOffice(
-            String officeId, CompletableFuture<InspectionSession> request, Consumer<List<Difference>> parts) {
+    private static ComparisonSession awaitOffice(
+            String officeId, CompletableFuture<ComparisonSession> request, Consumer<List<Difference>> parts) {
         long startNanos = System.nanoTime();
         while (!request.isDone()) {
             if (System.nanoTime() - startNanos > CONNECTION_TIMEOUT.toNanos()) {
@@ -92,8 +92,8 @@ final class LostRowFinder {
     private static void compareTable(
             Table table,
             int tableIndex,
-            InspectionSession office,
-            InventoryScanner slice,
+            ComparisonSession office,
+            ComparisonScanner slice,
             Consumer<List<Difference>> parts) {
         int[] root = findDifferentBuckets(Scope.forTable(tableIndex), office, slice);
         int[] buckets = root.length == 0
@@ -101,11 +101,11 @@ final class LostRowFinder {
                 : findDifferentBuckets(new Scope(tableIndex, 0, root, BUCKET_DEPTH), office, slice);
         for (int start = 0; start < buckets.length; start += BUCKETS_PER_QUERY) {
             int[] listed = Arrays.copyOfRange(buckets, start, Math.min(buckets.length, start + BUCKETS_PER_QUERY));
-            InventoryQuery query = createQuery(new Scope(tableIndex, BUCKET_DEPTH, listed, InventoryQuery.LIST_KEYS));
+            ComparisonQuery query = createQuery(new Scope(tableIndex, BUCKET_DEPTH, listed, ComparisonQuery.LIST_KEYS));
             Map<ByteBuffer, Long> sliceHashes =
-                    InventoryScanner.readKeys(table, new ByteReader(slice.computeAnswer(query)));
+                    ComparisonScanner.readKeys(table, new ByteReader(slice.computeAnswer(query)));
             List<Difference> differences = new ArrayList<>();
-            InventoryScanner.readKeys(table, new ByteReader(office.requestAnswer(query)))
+            ComparisonScanner.readKeys(table, new ByteReader(office.requestAnswer(query)))
                     .forEach((key, hash) -> {
                         if (!hash.equals(sliceHashes.get(key))) {
                             differences.add(new Difference(
@@ -120,7 +120,7 @@ final class LostRowFinder {
     }
 
     /** {@code scope} splits the bucket of the whole table. */
-    private static int[] findDifferentBuckets(Scope scope, InspectionSession office, InventoryScanner slice) {
+    private static int[] findDifferentBuckets(Scope scope, ComparisonSession office, ComparisonScanner slice) {
         ByteReader officeDigests = new ByteReader(office.requestAnswer(createQuery(scope)));
         ByteReader sliceDigests = new ByteReader(slice.computeAnswer(createQuery(scope)));
         IntStream.Builder buckets = IntStream.builder();
@@ -133,7 +133,7 @@ final class LostRowFinder {
         return buckets.build().toArray();
     }
 
-    private static InventoryQuery createQuery(Scope scope) {
-        return new InventoryQuery(List.of(scope), true);
+    private static ComparisonQuery createQuery(Scope scope) {
+        return new ComparisonQuery(List.of(scope), true);
     }
 }

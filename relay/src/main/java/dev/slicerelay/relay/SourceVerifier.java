@@ -32,14 +32,14 @@ final class SourceVerifier {
     private static DifferenceReport compareAtHorizon(
             PinnedHorizon pinned, Replica.LoadedStore store, String officeId, SliceView earlier) throws SQLException {
         Ledger ledger = store.ledger();
-        if (pinned.getDefinition().id() != store.mirror().getDefinition().id()) {
+        if (pinned.getDefinition().id() != store.sliceStore().getDefinition().id()) {
             throw new IllegalStateException("the rules or the schema changed during the verification; retry");
         }
         awaitHorizon(ledger, pinned.getPosition().horizon());
         int slot = earlier.getSlot();
         try (SliceView view = ledger.findView(pinned.getPosition().horizon(), slot)) {
             earlier.close();
-            if (view == null || store.mirror().findOfficeSlot(officeId) != slot) {
+            if (view == null || store.sliceStore().findOfficeSlot(officeId) != slot) {
                 throw new IllegalStateException("a table was copied again, or office " + officeId
                         + " was created or deleted, during the verification; retry");
             }

@@ -7,7 +7,7 @@ import dev.slicerelay.capture.ChangeSink;
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.capture.History;
 import dev.slicerelay.closure.ChangeSet;
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
@@ -56,14 +56,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private long nextCheckpointNanos;
 
     private Consumer<Position> checkpointListener = _ -> {};
-    private volatile @Nullable Mirror mirror;
+    private volatile @Nullable SliceStore sliceStore;
     private volatile @Nullable LoadedStore store;
     private volatile AtomicReference<Position> durablePosition = new AtomicReference<>(Position.NONE);
     private volatile String blockedReason = "";
     private volatile List<Warning> checkpointWarnings = List.of();
 
-    /** A loaded store and its ledger. A reader of {@code mirror} holds {@code readLock}. */
-    public record LoadedStore(Mirror mirror, Ledger ledger, Lock readLock) {}
+    /** A loaded store and its ledger. A reader of {@code sliceStore} holds {@code readLock}. */
+    public record LoadedStore(SliceStore sliceStore, Ledger ledger, Lock readLock) {}
 
     public Replica(Path directory, DeliveryHub hub, LedgerOptions options, Duration checkpointInterval) {
         storeDirectory = directory.resolve(STORE_DIRECTORY);
@@ -81,8 +81,8 @@ public final class Replica implements ChangeSink, AutoCloseable {
     /** Restores the last checkpoint and returns its position, or {@link Position#NONE} if none can lead to {@code definition}. */
     public Position openCheckpoint(Definition definition) {
         close();
-        mirror = Mirror.open(storeDirectory, definition).orElse(null);
-        return mirror == null ? Position.NONE : publishStore().ledger().getHead();
+        sliceStore = SliceStore.open(storeDirectory, definition).orElse(null);
+        return sliceStore == null ? Position.NONE : publishStore().ledger().getHead();
     }
 
     @Override
@@ -92,70 +92,70 @@ public final class Replica implements ChangeSink, AutoCloseable {
         closeStore();
         loadedRowCount.reset();
         blockedReason = "";
-        mirror = Mirror.create(storeDirectory, definition);
+        sliceStore = SliceStore.create(storeDirectory, definition);
     }
 
     @Override
     public void loadRows(int table, int partition, List<byte[]> images) {
-        requireNonNull(mirror).loadRows(table, partition, images);
+        requireNonNull(sliceStore).loadRows(table, partition, images);
         loadedRowCount.add(images.size());
     }
 
     @Override
     public void finishPartialLoad(Position position) {
-        lockMirror().commitBatch(position);
+        lockSliceStore().commitBatch(position);
     }
 
     @Override
     public void upsertRow(int table, int partition, byte[] image) {
-        lockMirror().upsertRow(table, partition, image);
+        lockSliceStore().upsertRow(table, partition, image);
         changeCount.increment();
     }
 
     @Override
     public void deleteRow(int table, int partition, byte[] key) {
-        lockMirror().deleteRow(table, partition, key);
+        lockSliceStore().deleteRow(table, partition, key);
         changeCount.increment();
     }
 
     @Override
     public void replacePartitions(int table, Set<Integer> partitions) {
-        lockMirror().replacePartitions(table, partitions);
+        lockSliceStore().replacePartitions(table, partitions);
     }
 
     @Override
     public Definition getDefinition() {
-        return requireNonNull(mirror).getDefinition();
+        return requireNonNull(sliceStore).getDefinition();
     }
 
     @Override
     public boolean canPrepare(Definition next) {
-        return requireNonNull(mirror).canPrepare(next);
+        return requireNonNull(sliceStore).canPrepare(next);
     }
 
     @Override
     public boolean needsPreparation(Definition next) {
-        return requireNonNull(mirror).needsPreparation(next);
+        return requireNonNull(sliceStore).needsPreparation(next);
     }
 
     @Override
     public BitSet prepareDefinition(Definition next) {
-        return requireNonNull(mirror).prepareDefinition(next);
+        return requireNonNull(sliceStore).prepareDefinition(next);
     }
 
     @Override
     public void loadPendingRows(int table, int partition, List<byte[]> images) {
-        requireNonNull(mirror).loadPendingRows(table, partition, images);
+        requireNonNull(sliceStore).loadPendingRows(table, partition, images);
     }
 
     @Override
     public double advancePreparation() {
-        return requireNonNull(mirror).advancePreparation(lock.writeLock());
+        return requireNonNull(sliceStore).advancePreparation(lock.writeLock());
     }
 
     @Override
     public void abandonPreparation() {
-        requireNonNull(mirror).abandonPreparation();
+        requireNonNull(sliceStore).abandonPreparation();
     }
 
     @Override
@@ -163,12 +163,12 @@ public final class Replica implements ChangeSink, AutoCloseable {
         LoadedStore current = store;
         if (current == null) {
             // The batch completes a partial load, which has no ledger yet.
-            lockMirror().changeDefinition(definition);
+            lockSliceStore().changeDefinition(definition);
             return;
         }
-        // The membership log's recorder reads images in the layout of the mirror's definition.
+        // The membership log's recorder reads images in the layout of the store's definition.
         current.ledger().awaitLog();
-        lockMirror().changeDefinition(definition);
+        lockSliceStore().changeDefinition(definition);
         switchSchema(definition.getOfficeSchema());
         // A restart from a checkpoint of the previous definition would repeat the preparation.
         nextCheckpointNanos = options.nanoClock().getAsLong();
@@ -185,22 +185,22 @@ public final class Replica implements ChangeSink, AutoCloseable {
         if (!schema.equals(current.ledger().getSchema())) {
 
             Ledger ledger = current.ledger().createSuccessor(schema);
-            store = new LoadedStore(current.mirror(), ledger, current.readLock());
-            hub.attachLedger(ledger, current.mirror().getRowCount());
+            store = new LoadedStore(current.sliceStore(), ledger, current.readLock());
+            hub.attachLedger(ledger, current.sliceStore().getRowCount());
         }
     }
 
     @Override
     public void commitBatch(Position position) {
-        ChangeSet changes = lockMirror().commitBatch(position);
+        ChangeSet changes = lockSliceStore().commitBatch(position);
         LoadedStore current = store;
         if (current == null) {
-            unlockMirror();
+            unlockSliceStore();
             current = publishStore();
         } else {
 
             current.ledger().appendBatch(position, changes, hub::notifyNewHorizon);
-            unlockMirror();
+            unlockSliceStore();
         }
         maintainStore(current);
     }
@@ -224,7 +224,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     /** Returns the definition that the store is loading or preparing, or else the active one. */
     public Optional<Definition> findLatestDefinition() {
-        return Optional.ofNullable(mirror).map(Mirror::getLatestDefinition);
+        return Optional.ofNullable(sliceStore).map(SliceStore::getLatestDefinition);
     }
 
     /** Returns null until a store is loaded. */
@@ -248,9 +248,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
                         ready,
                         detail,
                         current.ledger().getHead(),
-                        current.mirror().getRowCount(),
+                        current.sliceStore().getRowCount(),
                         changeCount.sum(),
-                        current.mirror().getMemoryBytes());
+                        current.sliceStore().getMemoryBytes());
     }
 
     public List<Warning> listWarnings() {
@@ -261,7 +261,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     public void writeCheckpoint() {
         checkpoint.join();
         LoadedStore current = store;
-        if (current != null && current.mirror().isBetweenBatches()) {
+        if (current != null && current.sliceStore().isBetweenBatches()) {
             startCheckpoint(current);
             checkpoint.join();
         }
@@ -278,14 +278,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
         store = null;
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);
-        Mirror closing = mirror;
-        mirror = null;
+        SliceStore closing = sliceStore;
+        sliceStore = null;
         try {
             if (closing != null) {
                 closing.close();
             }
         } finally {
-            unlockMirror();
+            unlockSliceStore();
         }
     }
 
@@ -293,13 +293,13 @@ public final class Replica implements ChangeSink, AutoCloseable {
         if (!blockedReason.isEmpty()) {
             return blockedReason;
         }
-        return store == null && mirror != null
+        return store == null && sliceStore != null
                 ? "copying the source: " + loadedRowCount.sum() + " rows so far"
                 : "not current with the source";
     }
 
     private LoadedStore publishStore() {
-        Mirror loaded = requireNonNull(mirror);
+        SliceStore loaded = requireNonNull(sliceStore);
         Ledger ledger;
         try {
             ledger = new Ledger(
@@ -315,7 +315,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void maintainStore(LoadedStore current) {
-        current.ledger().releaseHorizons(current.mirror()::releaseHorizons);
+        current.ledger().releaseHorizons(current.sliceStore()::releaseHorizons);
         if (!getDurablePosition().equals(Position.NONE)) {
             checkpointListener.accept(getDurablePosition());
         }
@@ -332,12 +332,12 @@ public final class Replica implements ChangeSink, AutoCloseable {
         AtomicReference<Position> result = durablePosition;
         checkpoint = current.ledger()
                 .flushLog(getDurablePosition().horizon())
-                .thenAcceptBoth(current.mirror().startCheckpoint(), (_, position) -> {
+                .thenAcceptBoth(current.sliceStore().startCheckpoint(), (_, position) -> {
                     result.set(position);
                     checkpointWarnings = List.of();
                 })
                 .exceptionally(failure -> {
-                    if (current.mirror().equals(mirror)) {
+                    if (current.sliceStore().equals(sliceStore)) {
                         LOG.warn("Cannot write a checkpoint to {}: {}", storeDirectory, failure.getMessage());
                         checkpointWarnings = List.of(new Warning(
                                 Warning.Kind.CHECKPOINT_FAILED,
@@ -348,14 +348,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
                 });
     }
 
-    private Mirror lockMirror() {
+    private SliceStore lockSliceStore() {
         if (!lock.isWriteLockedByCurrentThread()) {
             lock.writeLock().lock();
         }
-        return requireNonNull(mirror);
+        return requireNonNull(sliceStore);
     }
 
-    private void unlockMirror() {
+    private void unlockSliceStore() {
         if (lock.isWriteLockedByCurrentThread()) {
             lock.writeLock().unlock();
         }

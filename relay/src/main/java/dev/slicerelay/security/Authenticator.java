@@ -60,35 +60,35 @@ public final class Authenticator implements AutoCloseable {
     /** The uids of the tokens that have opened a connection since the last refresh. */
     private final Set<String> usedTokens = ConcurrentHashMap.newKeySet();
 
-    private final CredentialMirror mirror;
+    private final CredentialSynchronizer synchronizer;
     private volatile Offices offices = new Offices(Position.NONE, Set.of());
     private volatile long refreshedNanos = System.nanoTime();
 
     /** The ids in the offices table at {@code position}. */
     private record Offices(Position position, Set<String> ids) {}
 
-    private Authenticator(Source source, CredentialMirror mirror) {
+    private Authenticator(Source source, CredentialSynchronizer synchronizer) {
         this.source = source;
-        this.mirror = mirror;
+        this.synchronizer = synchronizer;
     }
 
     /** Merges the source's credentials with those saved in {@code directory}, and starts to follow their changes. */
     public static Authenticator start(Source source, Path directory) throws SQLException {
         try (Connection connection = source.getConnection()) {
             Authenticator authenticator =
-                    new Authenticator(source, new CredentialMirror(new CredentialFiles(directory), connection));
+                    new Authenticator(source, new CredentialSynchronizer(new CredentialFiles(directory), connection));
             authenticator.thread.start();
             return authenticator;
         }
     }
 
     public SecuritySettings getSettings() {
-        return mirror.getView().credentials().settings();
+        return synchronizer.getView().credentials().settings();
     }
 
     /** Returns whether another relay has reported tokens that both the source and this relay lack. */
     public boolean isIncomplete() {
-        CredentialMirror.View view = mirror.getView();
+        CredentialSynchronizer.View view = synchronizer.getView();
         return view.restorePending() && !view.aheadOfSource();
     }
 
@@ -136,8 +136,8 @@ public final class Authenticator implements AutoCloseable {
         thread.interrupt();
     }
 
-    CredentialMirror.View getView() {
-        return mirror.getView();
+    CredentialSynchronizer.View getView() {
+        return synchronizer.getView();
     }
 
     void queueUse(String uid) {
@@ -198,7 +198,7 @@ public final class Authenticator implements AutoCloseable {
 
     private void refreshCredentials(Connection connection) throws SQLException {
         long startNanos = System.nanoTime();
-        boolean changed = mirror.readChanges(connection);
+        boolean changed = synchronizer.readChanges(connection);
         refreshedNanos = startNanos;
         if (changed) {
             changeListeners.forEach(Runnable::run);
@@ -207,13 +207,13 @@ public final class Authenticator implements AutoCloseable {
 
     /** Returns whether a write has changed the revision. */
     private boolean writeChanges(Connection connection) throws SQLException {
-        boolean changed = mirror.writeChanges(connection);
+        boolean changed = synchronizer.writeChanges(connection);
         changed |= flushWrites(connection, CONFIRM_TOKENS, confirmations);
         changed |= flushWrites(connection, OFFER_SECRETS, offers);
         Offices observed = offices;
         if (!observed.position().equals(Position.NONE)) {
             changed |= CredentialTables.recordPresence(
-                    connection, mirror.getStored(), observed.position(), observed.ids());
+                    connection, synchronizer.getStored(), observed.position(), observed.ids());
         }
         List<String> uids = List.copyOf(usedTokens);
         if (!uids.isEmpty()) {

@@ -44,7 +44,7 @@ public final class OfficeAccess {
 
     /** Returns a token to send to the office, once. Call it again after a confirmation and after any change. */
     public Optional<Token> pollReplacementToken() {
-        CredentialMirror.View view = authenticator.getView();
+        CredentialSynchronizer.View view = authenticator.getView();
         Credential credential = findCredential(view);
         // A rotation needs the source to store its steps, and every relay to have the certificate.
         if (credential == null || offeredToken != null || view.aheadOfSource()) {
@@ -89,7 +89,7 @@ public final class OfficeAccess {
         heldTokenRecorded = true;
     }
 
-    private @Nullable Credential findCredential(CredentialMirror.View view) {
+    private @Nullable Credential findCredential(CredentialSynchronizer.View view) {
         Credential credential = view.bySecretHash().get(hashSecret());
         return credential != null && credential.officeId().equals(token.officeId()) ? credential : null;
     }

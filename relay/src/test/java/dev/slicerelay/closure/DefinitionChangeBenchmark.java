@@ -18,27 +18,27 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Measures changes of the definition of a mirror of {@link SyntheticFinvale} rows, between batches at the peak rate. Arguments: a
+ * Measures changes of the definition of a store of {@link SyntheticFinvale} rows, between batches at the peak rate. Arguments: a
  * directory, the row count and the office count. {@code -Dbenchmark.rate=N} sets the changes per second.
  */
 public final class DefinitionChangeBenchmark {
     private static final long CHANGES_PER_SECOND = Long.getLong("benchmark.rate", 12_000);
 
     private final Definition base = SyntheticFinvale.createDefinition();
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final MixedWorkload workload;
     private long lastDefinitionId = base.id();
 
-    private DefinitionChangeBenchmark(SyntheticFinvale data, Mirror mirror) {
-        this.mirror = mirror;
-        workload = new MixedWorkload(data, mirror, new SplittableRandom(1));
+    private DefinitionChangeBenchmark(SyntheticFinvale data, SliceStore sliceStore) {
+        this.sliceStore = sliceStore;
+        workload = new MixedWorkload(data, sliceStore, new SplittableRandom(1));
     }
 
     public static void main(String[] arguments) {
         SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
-        try (Mirror mirror = Mirror.create(Path.of(arguments[0]), SyntheticFinvale.createDefinition())) {
-            data.loadInto(mirror);
-            new DefinitionChangeBenchmark(data, mirror).measureChanges();
+        try (SliceStore sliceStore = SliceStore.create(Path.of(arguments[0]), SyntheticFinvale.createDefinition())) {
+            data.loadInto(sliceStore);
+            new DefinitionChangeBenchmark(data, sliceStore).measureChanges();
         }
     }
 
@@ -62,20 +62,20 @@ public final class DefinitionChangeBenchmark {
     private void measureChange(String name, Definition next, boolean isPrepared) {
         long startNanos = System.nanoTime();
         long maxDelayNanos = 0;
-        mirror.prepareDefinition(next);
+        sliceStore.prepareDefinition(next);
         for (double progress = 0; isPrepared && progress < 1; ) {
             long stepStartNanos = System.nanoTime();
-            progress = mirror.advancePreparation(new ReentrantLock());
+            progress = sliceStore.advancePreparation(new ReentrantLock());
             commitBatch((System.nanoTime() - stepStartNanos) * CHANGES_PER_SECOND / 1_000_000_000);
             maxDelayNanos = Math.max(maxDelayNanos, System.nanoTime() - stepStartNanos);
         }
         long preparedNanos = System.nanoTime();
-        mirror.changeDefinition(next);
+        sliceStore.changeDefinition(next);
         int changedRowCount = commitBatch(120);
         long activatedNanos = System.nanoTime();
         double peakBytes = computeBytesPerRow();
         long maxReleaseNanos = 0;
-        for (long batch = 0; batch < mirror.getRowCount() / 50_000; batch++) {
+        for (long batch = 0; batch < sliceStore.getRowCount() / 50_000; batch++) {
             long batchStartNanos = System.nanoTime();
             commitBatch(1);
             maxReleaseNanos = Math.max(maxReleaseNanos, System.nanoTime() - batchStartNanos);
@@ -122,13 +122,13 @@ public final class DefinitionChangeBenchmark {
 
     private int commitBatch(long changeCount) {
         LongStream.range(0, changeCount).forEach(_ -> workload.writeChange());
-        long horizon = mirror.getPosition().horizon() + 1;
-        int entryCount = mirror.commitBatch(new Position(1, horizon, 0)).size();
-        mirror.releaseHorizons(horizon, horizon);
+        long horizon = sliceStore.getPosition().horizon() + 1;
+        int entryCount = sliceStore.commitBatch(new Position(1, horizon, 0)).size();
+        sliceStore.releaseHorizons(horizon, horizon);
         return entryCount;
     }
 
     private double computeBytesPerRow() {
-        return (double) mirror.getMemoryBytes() / mirror.getRowCount();
+        return (double) sliceStore.getMemoryBytes() / sliceStore.getRowCount();
     }
 }

@@ -18,35 +18,36 @@ class ExplainerTest {
     /** Only the last price references product 1. Once the scan has found it, a batch moves the reference to the first price. */
     @Test
     void letsBatchesCommitDuringItsScanAndExplainsTheirResult(@TempDir Path directory) {
-        try (Mirror mirror = Mirror.create(directory, SyntheticFinvale.createDefinition())) {
-            mirror.loadRows(Entity.BRANCH.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0)));
-            mirror.loadRows(Entity.PRICE_LIST.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0, 0)));
-            mirror.loadRows(Entity.ASSIGNMENT.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0, 0, 0)));
-            mirror.loadRows(Entity.PRODUCT.ordinal(), List.of(SyntheticFinvale.encodeRow(1, 0, 0, 0, 0)));
-            mirror.loadRows(
+        try (SliceStore sliceStore = SliceStore.create(directory, SyntheticFinvale.createDefinition())) {
+            sliceStore.loadRows(Entity.BRANCH.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0)));
+            sliceStore.loadRows(Entity.PRICE_LIST.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0, 0)));
+            sliceStore.loadRows(Entity.ASSIGNMENT.ordinal(), List.of(SyntheticFinvale.encodeRow(0, 0, 0, 0)));
+            sliceStore.loadRows(Entity.PRODUCT.ordinal(), List.of(SyntheticFinvale.encodeRow(1, 0, 0, 0, 0)));
+            sliceStore.loadRows(
                     Entity.PRICE.ordinal(),
                     LongStream.rangeClosed(1, PRICE_COUNT)
                             .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0, 0, id / PRICE_COUNT, 0))
                             .toList());
-            MirrorPropertyTest.commitNext(mirror);
+            SliceStorePropertyTest.commitNext(sliceStore);
 
             ObservedLock idleLock = new ObservedLock(_ -> {});
-            assertThat(explainProduct(mirror, idleLock)).contains("price (" + PRICE_COUNT + ")");
+            assertThat(explainProduct(sliceStore, idleLock)).contains("price (" + PRICE_COUNT + ")");
             assertThat(idleLock.unlockCount).isGreaterThan(5);
 
             ObservedLock busyLock = new ObservedLock(unlockCount -> {
                 if (unlockCount == idleLock.unlockCount - 1) {
-                    mirror.upsertRow(Entity.PRICE.ordinal(), SyntheticFinvale.encodeRow(PRICE_COUNT, 1, 0, 0, 0));
-                    mirror.upsertRow(Entity.PRICE.ordinal(), SyntheticFinvale.encodeRow(1, 1, 0, 1, 0));
-                    MirrorPropertyTest.commitNext(mirror);
+                    sliceStore.upsertRow(Entity.PRICE.ordinal(), SyntheticFinvale.encodeRow(PRICE_COUNT, 1, 0, 0, 0));
+                    sliceStore.upsertRow(Entity.PRICE.ordinal(), SyntheticFinvale.encodeRow(1, 1, 0, 1, 0));
+                    SliceStorePropertyTest.commitNext(sliceStore);
                 }
             });
-            assertThat(explainProduct(mirror, busyLock)).contains("price (1)");
+            assertThat(explainProduct(sliceStore, busyLock)).contains("price (1)");
         }
     }
 
-    private static String explainProduct(Mirror mirror, Lock readLock) {
-        return mirror.explainRow(0, Entity.PRODUCT.ordinal(), SyntheticFinvale.encodeKey(1), readLock)
+    private static String explainProduct(SliceStore sliceStore, Lock readLock) {
+        return sliceStore
+                .explainRow(0, Entity.PRODUCT.ordinal(), SyntheticFinvale.encodeKey(1), readLock)
                 .lines()
                 .getFirst();
     }

@@ -3,16 +3,16 @@ package dev.slicerelay.closure;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import java.util.random.RandomGenerator;
 
-/** Writes changes to a mirror of {@link SyntheticFinvale} rows, in the proportions of the peak load. */
+/** Writes changes to a store of {@link SyntheticFinvale} rows, in the proportions of the peak load. */
 public final class MixedWorkload {
     private final SyntheticFinvale data;
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final RandomGenerator random;
     private long version;
 
-    public MixedWorkload(SyntheticFinvale data, Mirror mirror, RandomGenerator random) {
+    public MixedWorkload(SyntheticFinvale data, SliceStore sliceStore, RandomGenerator random) {
         this.data = data;
-        this.mirror = mirror;
+        this.sliceStore = sliceStore;
         this.random = random;
     }
 
@@ -21,12 +21,12 @@ public final class MixedWorkload {
         if (choice < 40) {
             insertOrderLine(chooseZipfId(Entity.PRODUCT));
         } else if (choice < 45) {
-            mirror.deleteRow(
+            sliceStore.deleteRow(
                     Entity.INVOICE_LINE.ordinal(),
                     SyntheticFinvale.encodeKey(random.nextLong(data.getRowCount(Entity.INVOICE_LINE))));
         } else {
             Entity entity = choice < 80 ? Entity.SALES_ORDER : choice < 98 ? Entity.PRICE : Entity.PRODUCT;
-            mirror.upsertRow(entity.ordinal(), data.createRow(entity, chooseZipfId(entity), ++version));
+            sliceStore.upsertRow(entity.ordinal(), data.createRow(entity, chooseZipfId(entity), ++version));
         }
     }
 
@@ -35,14 +35,14 @@ public final class MixedWorkload {
         for (Entity entity : Entity.values()) {
             boolean isUpdated = entity == Entity.PRODUCT || entity.compareTo(Entity.PRICE) >= 0;
             for (long id = 0; isUpdated && id < data.getRowCount(entity); id += stride) {
-                mirror.upsertRow(entity.ordinal(), data.createRow(entity, id, ++version));
+                sliceStore.upsertRow(entity.ordinal(), data.createRow(entity, id, ++version));
             }
         }
     }
 
     void insertOrderLine(long product) {
         long id = data.getRowCount(Entity.ORDER_LINE) + ++version;
-        mirror.upsertRow(
+        sliceStore.upsertRow(
                 Entity.ORDER_LINE.ordinal(),
                 SyntheticFinvale.encodeRow(id, 0, chooseZipfId(Entity.SALES_ORDER), product));
     }

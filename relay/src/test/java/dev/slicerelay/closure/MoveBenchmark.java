@@ -30,16 +30,16 @@ import java.util.function.LongSupplier;
  */
 public final class MoveBenchmark {
     private final SyntheticFinvale data;
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final Ledger ledger;
 
-    private MoveBenchmark(SyntheticFinvale data, Mirror mirror, Path directory) throws IOException {
+    private MoveBenchmark(SyntheticFinvale data, SliceStore sliceStore, Path directory) throws IOException {
         this.data = data;
-        this.mirror = mirror;
+        this.sliceStore = sliceStore;
         ledger = new Ledger(
-                mirror,
-                mirror.getStoreId(),
-                mirror.getPosition(),
+                sliceStore,
+                sliceStore.getStoreId(),
+                sliceStore.getPosition(),
                 new ReentrantLock(),
                 directory.resolve("ledger"),
                 LedgerOptions.createDefault(Duration.ofDays(1), _ -> {}));
@@ -49,15 +49,15 @@ public final class MoveBenchmark {
         Path directory = Path.of(arguments[0]);
         SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), 1500);
         if (!Files.exists(directory)) {
-            try (Mirror mirror = Mirror.create(directory, SyntheticFinvale.createDefinition())) {
-                data.loadInto(mirror);
-                mirror.commitBatch(new Position(1, 1, 0));
-                mirror.startCheckpoint().join();
+            try (SliceStore sliceStore = SliceStore.create(directory, SyntheticFinvale.createDefinition())) {
+                data.loadInto(sliceStore);
+                sliceStore.commitBatch(new Position(1, 1, 0));
+                sliceStore.startCheckpoint().join();
             }
         }
-        try (Mirror mirror =
-                Mirror.open(directory, SyntheticFinvale.createDefinition()).orElseThrow()) {
-            MoveBenchmark benchmark = new MoveBenchmark(data, mirror, directory);
+        try (SliceStore sliceStore =
+                SliceStore.open(directory, SyntheticFinvale.createDefinition()).orElseThrow()) {
+            MoveBenchmark benchmark = new MoveBenchmark(data, sliceStore, directory);
             for (int move = 0; move < Integer.getInteger("benchmark.moves", 3); move++) {
                 benchmark.measureMove(Integer.getInteger("benchmark.lists", 1));
             }
@@ -66,14 +66,14 @@ public final class MoveBenchmark {
     }
 
     private void measureMove(int listCount) {
-        long horizon = mirror.getPosition().horizon();
+        long horizon = sliceStore.getPosition().horizon();
         measurePhase("closure, entries", () -> moveLists(listCount, true));
         List<Plan> plans = new ArrayList<>();
         measurePhase("plans, rows", () -> {
             for (int office = 0;
                     office < SyntheticFinvale.LOSING_OFFICES + SyntheticFinvale.GAINING_OFFICES;
                     office += Integer.getInteger("benchmark.stride", 3)) {
-                int slot = mirror.findOfficeSlot(Integer.toString(office));
+                int slot = sliceStore.findOfficeSlot(Integer.toString(office));
                 try (RecentChanges changes = requireNonNull(ledger.findRecentChanges(horizon, slot, 0, 4096))) {
                     plans.add(ledger.planRecentChanges(changes));
                 }
@@ -89,7 +89,7 @@ public final class MoveBenchmark {
 
     private long moveLists(int listCount, boolean isForward) {
         for (int list = 0; list < listCount; list++) {
-            data.moveList(mirror, list, isForward);
+            data.moveList(sliceStore, list, isForward);
         }
         return commitBatch();
     }
@@ -122,9 +122,9 @@ public final class MoveBenchmark {
 
     private void measureSeparateAssignments(int officeCount) {
         long heapBytes = measureHeapBytes();
-        long storeBytes = mirror.getMemoryBytes();
+        long storeBytes = sliceStore.getMemoryBytes();
         for (int office = 1000; office < 1000 + officeCount; office++) {
-            mirror.upsertRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeRow(-office, 0, office, 0));
+            sliceStore.upsertRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeRow(-office, 0, office, 0));
             commitBatch();
         }
         System.out.printf(
@@ -132,8 +132,8 @@ public final class MoveBenchmark {
                 "%d assignments: heap +%d MiB, store +%d MiB to %d MiB%n",
                 officeCount,
                 (measureHeapBytes() - heapBytes) >> 20,
-                (mirror.getMemoryBytes() - storeBytes) >> 20,
-                mirror.getMemoryBytes() >> 20);
+                (sliceStore.getMemoryBytes() - storeBytes) >> 20,
+                sliceStore.getMemoryBytes() >> 20);
     }
 
     private static long measureHeapBytes() {
@@ -142,9 +142,9 @@ public final class MoveBenchmark {
     }
 
     private long commitBatch() {
-        ChangeSet changes = MirrorPropertyTest.commitNext(mirror);
-        ledger.appendBatch(mirror.getPosition(), changes, () -> {});
-        mirror.releaseHorizons(1, 1);
+        ChangeSet changes = SliceStorePropertyTest.commitNext(sliceStore);
+        ledger.appendBatch(sliceStore.getPosition(), changes, () -> {});
+        sliceStore.releaseHorizons(1, 1);
         return changes.size();
     }
 

@@ -46,38 +46,38 @@ class MultisetPropertyTest {
     void copiesAreNumberedFromOneWhateverTheirHistory(@TempDir Path directory) {
         Random random = new Random(1);
         Arrays.setAll(counts, _ -> random.nextInt(20));
-        try (Mirror mirror = Mirror.create(
+        try (SliceStore sliceStore = SliceStore.create(
                 directory,
                 new Definition(1, SCHEMA, 0, true, List.of(new Rule(1, new Rule.OfficeColumn(0), null, 1))))) {
             for (int value = 0; value < DISTINCT_ROW_COUNT; value++) {
-                mirror.loadRows(0, List.of(createImage(0, value)));
-                mirror.loadRows(1, value % 2, Collections.nCopies(counts[value], createImage(1, value)));
+                sliceStore.loadRows(0, List.of(createImage(0, value)));
+                sliceStore.loadRows(1, value % 2, Collections.nCopies(counts[value], createImage(1, value)));
             }
-            MirrorPropertyTest.commitNext(mirror);
-            MirrorChecker checker = new MirrorChecker(mirror, listExpectedRows());
+            SliceStorePropertyTest.commitNext(sliceStore);
+            SliceStoreChecker checker = new SliceStoreChecker(sliceStore, listExpectedRows());
             for (int batch = 0; batch < 300; batch++) {
                 for (int value :
                         random.ints(random.nextInt(6), 0, DISTINCT_ROW_COUNT).toArray()) {
-                    changeCount(mirror, value, Math.max(0, random.nextInt(-5, 20)), random.nextInt(5) == 0);
+                    changeCount(sliceStore, value, Math.max(0, random.nextInt(-5, 20)), random.nextInt(5) == 0);
                 }
-                checker.checkCommit(MirrorPropertyTest.commitNext(mirror), listExpectedRows());
+                checker.checkCommit(SliceStorePropertyTest.commitNext(sliceStore), listExpectedRows());
                 checker.releaseHorizons(batch);
             }
         }
     }
 
-    private void changeCount(Mirror mirror, int value, int newCount, boolean replacesPartition) {
+    private void changeCount(SliceStore sliceStore, int value, int newCount, boolean replacesPartition) {
         int partition = value % 2;
         if (replacesPartition) {
-            mirror.replacePartitions(1, Set.of(partition));
+            sliceStore.replacePartitions(1, Set.of(partition));
             Arrays.setAll(counts, other -> other % 2 == partition ? 0 : counts[other]);
         }
         byte[] image = createImage(1, value);
         for (; counts[value] < newCount; counts[value]++) {
-            mirror.upsertRow(1, partition, image);
+            sliceStore.upsertRow(1, partition, image);
         }
         for (; counts[value] > newCount; counts[value]--) {
-            mirror.deleteRow(1, partition, RowWriter.extractKey(SCHEMA.getTable(1), image));
+            sliceStore.deleteRow(1, partition, RowWriter.extractKey(SCHEMA.getTable(1), image));
         }
     }
 

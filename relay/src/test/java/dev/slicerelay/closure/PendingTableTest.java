@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.ledger.Ledger;
@@ -30,19 +30,20 @@ class PendingTableTest {
     @Test
     void officeThatIsCreatedDuringThePreparationGetsItsRows(@TempDir Path directory) {
         Definition next = createDefinition("branch", "customer");
-        try (Mirror mirror = Mirror.create(directory, createDefinition("branch"))) {
-            commitNext(mirror);
-            mirror.prepareDefinition(next);
-            mirror.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
-            assertThat(mirror.advancePreparation(new ReentrantLock())).isOne();
+        try (SliceStore sliceStore = SliceStore.create(directory, createDefinition("branch"))) {
+            commitNext(sliceStore);
+            sliceStore.prepareDefinition(next);
+            sliceStore.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
+            assertThat(sliceStore.advancePreparation(new ReentrantLock())).isOne();
 
-            mirror.upsertRow(0, encodeImage(7, 7));
-            commitNext(mirror);
-            mirror.changeDefinition(next);
-            commitNext(mirror);
+            sliceStore.upsertRow(0, encodeImage(7, 7));
+            commitNext(sliceStore);
+            sliceStore.changeDefinition(next);
+            commitNext(sliceStore);
 
             List<Integer> rows = new ArrayList<>();
-            mirror.scanRows(CUSTOMER, 0, Integer.MAX_VALUE, mirror.findOfficeSlot("7"), -1, (row, _) -> rows.add(row));
+            sliceStore.scanRows(
+                    CUSTOMER, 0, Integer.MAX_VALUE, sliceStore.findOfficeSlot("7"), -1, (row, _) -> rows.add(row));
             assertThat(rows).hasSize(1);
         }
     }
@@ -51,40 +52,40 @@ class PendingTableTest {
     void officesTableThatBecomesReplicatedIsCompared(@TempDir Path directory) {
         Definition replicated = createDefinition("branch");
         Definition unreplicated = new Definition(0, replicated.schema(), 0, false, List.of());
-        try (Mirror mirror = Mirror.create(directory, unreplicated)) {
-            commitNext(mirror);
-            mirror.changeDefinition(replicated);
-            commitNext(mirror);
+        try (SliceStore sliceStore = SliceStore.create(directory, unreplicated)) {
+            commitNext(sliceStore);
+            sliceStore.changeDefinition(replicated);
+            commitNext(sliceStore);
 
-            assertThat(mirror.getLayoutHorizons(0).comparison())
-                    .isEqualTo(mirror.getPosition().horizon());
+            assertThat(sliceStore.getLayoutHorizons(0).comparison())
+                    .isEqualTo(sliceStore.getPosition().horizon());
         }
     }
 
     @Test
     void pastSliceHasNoRowOfALaterTable(@TempDir Path directory) throws IOException {
         Definition next = createDefinition("branch", "customer");
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), createDefinition("branch"))) {
-            mirror.loadRows(0, List.of(encodeImage(7, 7)));
-            commitNext(mirror);
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), createDefinition("branch"))) {
+            sliceStore.loadRows(0, List.of(encodeImage(7, 7)));
+            commitNext(sliceStore);
             Ledger first = new Ledger(
-                    mirror,
-                    mirror.getStoreId(),
-                    mirror.getPosition(),
+                    sliceStore,
+                    sliceStore.getStoreId(),
+                    sliceStore.getPosition(),
                     new ReentrantLock(),
                     directory.resolve("ledger"),
                     LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
 
-            mirror.prepareDefinition(next);
-            mirror.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
-            appendNextBatch(mirror, first);
-            Position past = mirror.getPosition();
+            sliceStore.prepareDefinition(next);
+            sliceStore.loadPendingRows(CUSTOMER, 0, List.of(encodeImage(1, 7)));
+            appendNextBatch(sliceStore, first);
+            Position past = sliceStore.getPosition();
 
-            mirror.changeDefinition(next);
+            sliceStore.changeDefinition(next);
             Ledger ledger = first.createSuccessor(next.getOfficeSchema());
-            appendNextBatch(mirror, ledger);
-            mirror.upsertRow(CUSTOMER, encodeImage(1, 8));
-            appendNextBatch(mirror, ledger);
+            appendNextBatch(sliceStore, ledger);
+            sliceStore.upsertRow(CUSTOMER, encodeImage(1, 8));
+            appendNextBatch(sliceStore, ledger);
 
             List<Integer> tables = new ArrayList<>();
             assertThat(PastSliceScanner.scanKeys(ledger, "7", past.horizon(), (table, _) -> tables.add(table)))
@@ -93,9 +94,9 @@ class PendingTableTest {
         }
     }
 
-    private static void appendNextBatch(Mirror mirror, Ledger ledger) {
-        ChangeSet changes = commitNext(mirror);
-        ledger.appendBatch(mirror.getPosition(), changes, () -> {});
+    private static void appendNextBatch(SliceStore sliceStore, Ledger ledger) {
+        ChangeSet changes = commitNext(sliceStore);
+        ledger.appendBatch(sliceStore.getPosition(), changes, () -> {});
     }
 
     private static byte[] encodeImage(long id, long officeId) {

@@ -31,11 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class RandomDatabase {
     /** An upsert or, with a null image, a delete. */
     public record Write(RowKey key, byte @Nullable [] image) {
-        public void applyTo(Mirror mirror) {
+        public void applyTo(SliceStore sliceStore) {
             if (image == null) {
-                mirror.deleteRow(key.table(), key.getKey());
+                sliceStore.deleteRow(key.table(), key.getKey());
             } else {
-                mirror.upsertRow(key.table(), image);
+                sliceStore.upsertRow(key.table(), image);
             }
         }
     }
@@ -93,9 +93,9 @@ public final class RandomDatabase {
                 .toList();
     }
 
-    /** Passes all rows to {@link Mirror#loadRows}. */
-    public void loadInto(Mirror mirror) {
-        IntStream.range(0, valueLimits.length).forEach(table -> mirror.loadRows(table, getImages(table)));
+    /** Passes all rows to {@link SliceStore#loadRows}. */
+    public void loadInto(SliceStore sliceStore) {
+        IntStream.range(0, valueLimits.length).forEach(table -> sliceStore.loadRows(table, getImages(table)));
     }
 
     /** Runs a transaction and returns its writes in order. A key may occur several times. */

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.model.Column;
@@ -36,16 +36,16 @@ class StoredTableTest {
 
     private final Path directory;
     private Table table = createTable(List.of(KEY));
-    private Mirror mirror;
+    private SliceStore sliceStore;
 
     StoredTableTest(@TempDir Path directory) {
         this.directory = directory;
-        mirror = Mirror.create(directory, createDefinition(table));
+        sliceStore = SliceStore.create(directory, createDefinition(table));
     }
 
     @AfterEach
-    void closeMirror() {
-        mirror.close();
+    void closeSliceStore() {
+        sliceStore.close();
     }
 
     @ParameterizedTest
@@ -53,36 +53,37 @@ class StoredTableTest {
     void readsEveryVersionAsItsSuccessiveConversions(int seed) {
         Random random = new Random(seed);
         Map<Integer, byte[]> expectedImages = new HashMap<>();
-        commitNext(mirror);
+        commitNext(sliceStore);
         for (int step = 2; step < 80; step++) {
-            RowImages oldView = mirror.getImages();
+            RowImages oldView = sliceStore.getImages();
             Map<Long, byte[]> oldImages = new HashMap<>();
             expectedImages.forEach((id, image) -> oldImages.put(findAddress(id), image));
             Table previous = table;
             table = changeColumns(random, step);
-            mirror.changeDefinition(createDefinition(table));
+            sliceStore.changeDefinition(createDefinition(table));
             UnaryOperator<byte[]> converter = TableDiff.between(previous, table).createConverter();
             expectedImages.replaceAll((_, image) -> UnreadableRows.isMarked(previous, image)
                     ? UnreadableRows.markImage(converter.apply(image))
                     : converter.apply(image));
             // An upsert of the converted image is no change either.
-            expectedImages.values().stream().limit(5).forEach(image -> mirror.upsertRow(0, image));
-            commitNext(mirror);
+            expectedImages.values().stream().limit(5).forEach(image -> sliceStore.upsertRow(0, image));
+            commitNext(sliceStore);
             assertThat(expectedImages.keySet()).allMatch(id -> oldImages.containsKey(findAddress(id)));
 
             for (int id : random.ints(20, 0, KEY_COUNT).toArray()) {
                 byte[] image = createImage(id, random);
                 expectedImages.put(id, random.nextInt(10) == 0 ? UnreadableRows.markImage(image) : image);
             }
-            expectedImages.values().forEach(image -> mirror.upsertRow(0, image));
-            commitNext(mirror);
+            expectedImages.values().forEach(image -> sliceStore.upsertRow(0, image));
+            commitNext(sliceStore);
             oldImages.forEach(
                     (address, image) -> assertThat(oldView.readImage(address)).isEqualTo(image));
             if (step % 25 == 0) {
-                reopenMirror();
+                reopenSliceStore();
             }
-            expectedImages.forEach((id, image) ->
-                    assertThat(mirror.getImages().readImage(findAddress(id))).isEqualTo(image));
+            expectedImages.forEach(
+                    (id, image) -> assertThat(sliceStore.getImages().readImage(findAddress(id)))
+                            .isEqualTo(image));
         }
     }
 
@@ -90,23 +91,23 @@ class StoredTableTest {
     void deletesOnlyTheRowsOfTheNamedPartitions() {
         Random random = new Random(0);
         for (int id = 0; id < 9; id++) {
-            mirror.loadRows(0, id / 3 - 1, List.of(createImage(id, random)));
+            sliceStore.loadRows(0, id / 3 - 1, List.of(createImage(id, random)));
         }
-        commitNext(mirror);
-        mirror.deleteRow(0, 1, encodeKey(0));
-        mirror.deleteRow(0, 1, encodeKey(8));
-        mirror.replacePartitions(0, Set.of(0));
-        mirror.upsertRow(0, 7, createImage(3, random));
-        commitNext(mirror);
+        commitNext(sliceStore);
+        sliceStore.deleteRow(0, 1, encodeKey(0));
+        sliceStore.deleteRow(0, 1, encodeKey(8));
+        sliceStore.replacePartitions(0, Set.of(0));
+        sliceStore.upsertRow(0, 7, createImage(3, random));
+        commitNext(sliceStore);
         assertThat(listIds()).containsExactly(0, 1, 2, 3, 6, 7);
 
-        reopenMirror();
-        mirror.replacePartitions(0, Set.of(-1));
-        mirror.upsertRow(0, 7, createImage(1, random));
-        commitNext(mirror);
+        reopenSliceStore();
+        sliceStore.replacePartitions(0, Set.of(-1));
+        sliceStore.upsertRow(0, 7, createImage(1, random));
+        commitNext(sliceStore);
         assertThat(listIds()).containsExactly(1, 3, 6, 7);
-        mirror.replacePartitions(0, Set.of(7, 8));
-        commitNext(mirror);
+        sliceStore.replacePartitions(0, Set.of(7, 8));
+        commitNext(sliceStore);
         assertThat(listIds()).containsExactly(6, 7);
     }
 
@@ -152,8 +153,8 @@ class StoredTableTest {
     }
 
     private long findAddress(int id) {
-        int row = mirror.findRow(0, encodeKey(id));
-        return row == Slices.NOT_FOUND ? RowImages.ABSENT : mirror.getAddress(0, row);
+        int row = sliceStore.findRow(0, encodeKey(id));
+        return row == Slices.NOT_FOUND ? RowImages.ABSENT : sliceStore.getAddress(0, row);
     }
 
     private int[] listIds() {
@@ -162,9 +163,9 @@ class StoredTableTest {
                 .toArray();
     }
 
-    private void reopenMirror() {
-        mirror.startCheckpoint().join();
-        mirror.close();
-        mirror = Mirror.open(directory, createDefinition(table)).orElseThrow();
+    private void reopenSliceStore() {
+        sliceStore.startCheckpoint().join();
+        sliceStore.close();
+        sliceStore = SliceStore.open(directory, createDefinition(table)).orElseThrow();
     }
 }

@@ -124,13 +124,13 @@ public final class SyntheticFinvale {
         return rowCounts[entity.ordinal()];
     }
 
-    /** Passes all rows to {@link Mirror#loadRows}, from several threads. */
-    public void loadInto(Mirror mirror) {
+    /** Passes all rows to {@link SliceStore#loadRows}, from several threads. */
+    public void loadInto(SliceStore sliceStore) {
         for (Entity entity : Entity.values()) {
             long rowCount = getRowCount(entity);
             LongStream.range(0, Math.ceilDiv(rowCount, 2000))
                     .parallel()
-                    .forEach(part -> mirror.loadRows(
+                    .forEach(part -> sliceStore.loadRows(
                             entity.ordinal(),
                             LongStream.range(2000 * part, Math.min(rowCount, 2000 * (part + 1)))
                                     .mapToObj(id -> createRow(entity, id, 0))
@@ -187,15 +187,15 @@ public final class SyntheticFinvale {
     }
 
     /** Writes the move of a large list out of its first offices and into the next {@link #GAINING_OFFICES}, or back. */
-    public void moveList(Mirror mirror, long list, boolean isForward) {
+    public void moveList(SliceStore sliceStore, long list, boolean isForward) {
         for (int office = 0; office < LOSING_OFFICES + GAINING_OFFICES; office++) {
             long id = office < LOSING_OFFICES
                     ? list * LOSING_OFFICES + office
                     : getRowCount(Entity.ASSIGNMENT) + 1000 * list + office;
             if (isForward == (office < LOSING_OFFICES)) {
-                mirror.deleteRow(Entity.ASSIGNMENT.ordinal(), encodeKey(id));
+                sliceStore.deleteRow(Entity.ASSIGNMENT.ordinal(), encodeKey(id));
             } else {
-                mirror.upsertRow(Entity.ASSIGNMENT.ordinal(), encodeRow(id, 0, office, list));
+                sliceStore.upsertRow(Entity.ASSIGNMENT.ordinal(), encodeRow(id, 0, office, list));
             }
         }
     }

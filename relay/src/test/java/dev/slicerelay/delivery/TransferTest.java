@@ -2,7 +2,7 @@ package dev.slicerelay.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.ledger.PlanBuilder;
@@ -43,9 +43,9 @@ class TransferTest {
                 .toList();
         Definition definition =
                 new Definition(1, SCHEMA, 0, true, List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), definition)) {
-            mirror.loadRows(0, List.of(encodeKey("1")));
-            mirror.commitBatch(new Position(1, 1, 1));
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), definition)) {
+            sliceStore.loadRows(0, List.of(encodeKey("1")));
+            sliceStore.commitBatch(new Position(1, 1, 1));
             LedgerOptions options = new LedgerOptions(
                     Duration.ofDays(1),
                     Duration.ofDays(1),
@@ -58,7 +58,7 @@ class TransferTest {
                     new SplittableRandom(1),
                     () -> 0);
             Ledger ledger = new Ledger(
-                    mirror, 1, mirror.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+                    sliceStore, 1, sliceStore.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
             try (SliceView view = ledger.openView("1");
                     PlanBuilder builder = ledger.createPlanBuilder()) {
                 keys.forEach(key -> builder.deleteKey(0, encodeKey(key)));
@@ -67,7 +67,7 @@ class TransferTest {
                         ledger,
                         encoder,
                         "1",
-                        mirror.getPosition(),
+                        sliceStore.getPosition(),
                         1,
                         SessionStatus.Phase.RECONCILING,
                         builder.buildPlan(view))) {

@@ -2,8 +2,8 @@ package dev.slicerelay.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.slicerelay.closure.Mirror;
 import dev.slicerelay.closure.MixedWorkload;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.SyntheticFinvale;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
@@ -29,17 +29,17 @@ public final class CatchUpBenchmark {
             SyntheticFinvale.LOSING_OFFICES + SyntheticFinvale.GAINING_OFFICES;
 
     private final SyntheticFinvale data;
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final Path ledgerDirectory;
     private final MixedWorkload workload;
     private Ledger ledger;
     private long recordingNanos;
 
-    private CatchUpBenchmark(SyntheticFinvale data, Mirror mirror, Path ledgerDirectory) throws IOException {
+    private CatchUpBenchmark(SyntheticFinvale data, SliceStore sliceStore, Path ledgerDirectory) throws IOException {
         this.data = data;
-        this.mirror = mirror;
+        this.sliceStore = sliceStore;
         this.ledgerDirectory = ledgerDirectory;
-        workload = new MixedWorkload(data, mirror, new SplittableRandom(1));
+        workload = new MixedWorkload(data, sliceStore, new SplittableRandom(1));
         ledger = openLedger();
     }
 
@@ -47,28 +47,28 @@ public final class CatchUpBenchmark {
         Path store = Path.of(arguments[0], "store");
         SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), OFFICE_COUNT);
         if (!Files.exists(store)) {
-            try (Mirror mirror = Mirror.create(store, SyntheticFinvale.createDefinition())) {
-                data.loadInto(mirror);
-                mirror.commitBatch(new Position(1, 1, 0));
-                mirror.startCheckpoint().join();
+            try (SliceStore sliceStore = SliceStore.create(store, SyntheticFinvale.createDefinition())) {
+                data.loadInto(sliceStore);
+                sliceStore.commitBatch(new Position(1, 1, 0));
+                sliceStore.startCheckpoint().join();
             }
         }
-        try (Mirror mirror =
-                Mirror.open(store, SyntheticFinvale.createDefinition()).orElseThrow()) {
-            CatchUpBenchmark benchmark = new CatchUpBenchmark(data, mirror, Path.of(arguments[0], "ledger"));
+        try (SliceStore sliceStore =
+                SliceStore.open(store, SyntheticFinvale.createDefinition()).orElseThrow()) {
+            CatchUpBenchmark benchmark = new CatchUpBenchmark(data, sliceStore, Path.of(arguments[0], "ledger"));
             benchmark.measureMoves();
             benchmark.measureAbsence(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
         }
     }
 
     private void measureMoves() throws IOException {
-        Position start = mirror.getPosition();
-        data.moveList(mirror, 0, true);
+        Position start = sliceStore.getPosition();
+        data.moveList(sliceStore, 0, true);
         commitBatch();
         reopenLedger();
         measureReturn("losers of a list", start, 0, 10);
         measureReturn("gainers of a list", start, SyntheticFinvale.LOSING_OFFICES, 10);
-        data.moveList(mirror, 0, false);
+        data.moveList(sliceStore, 0, false);
         commitBatch();
         reopenLedger();
         measureReturn(
@@ -77,7 +77,7 @@ public final class CatchUpBenchmark {
     }
 
     private void measureAbsence(int minuteCount, int changesPerMinute) throws IOException {
-        Position start = mirror.getPosition();
+        Position start = sliceStore.getPosition();
         for (int minute = 0; minute < minuteCount; minute++) {
             for (int batch = 0; batch < changesPerMinute / BATCH_SIZE; batch++) {
                 IntStream.range(0, BATCH_SIZE).forEach(_ -> workload.writeChange());
@@ -85,7 +85,7 @@ public final class CatchUpBenchmark {
             }
             // A list moves every six hours.
             if (minute % 360 == 359) {
-                data.moveList(mirror, minute / 720 % SyntheticFinvale.LARGE_LISTS, minute % 720 < 360);
+                data.moveList(sliceStore, minute / 720 % SyntheticFinvale.LARGE_LISTS, minute % 720 < 360);
             }
             commitBatch();
             ledger.flushLog(0).join();
@@ -100,9 +100,9 @@ public final class CatchUpBenchmark {
     }
 
     private void commitBatch() {
-        Position position = new Position(1, mirror.getPosition().horizon() + 1, 0);
-        ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
-        ledger.releaseHorizons(mirror::releaseHorizons);
+        Position position = new Position(1, sliceStore.getPosition().horizon() + 1, 0);
+        ledger.appendBatch(position, sliceStore.commitBatch(position), () -> {});
+        ledger.releaseHorizons(sliceStore::releaseHorizons);
     }
 
     /** Discards the recent batches, so that only the log has the history. */
@@ -126,9 +126,9 @@ public final class CatchUpBenchmark {
             recordingNanos += getCpuNanos() - startNanos;
         };
         return new Ledger(
-                mirror,
+                sliceStore,
                 1,
-                mirror.getPosition(),
+                sliceStore.getPosition(),
                 new ReentrantLock(),
                 ledgerDirectory,
                 LedgerOptions.createDefault(Duration.ofDays(7), recorder));

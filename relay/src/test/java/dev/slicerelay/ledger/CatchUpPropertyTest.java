@@ -3,7 +3,7 @@ package dev.slicerelay.ledger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.SyntheticFinvale;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
@@ -74,19 +74,20 @@ class CatchUpPropertyTest {
         random = new SplittableRandom(seed);
         officeCount = seed % 4 == 0 ? 70 : 5;
         priceCount = seed % 3 == 0 ? 2500 : 40;
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), SyntheticFinvale.createDefinition())) {
-            loadRows(mirror);
-            Ledger ledger = openLedger(mirror, directory);
+        try (SliceStore sliceStore =
+                SliceStore.create(directory.resolve("store"), SyntheticFinvale.createDefinition())) {
+            loadRows(sliceStore);
+            Ledger ledger = openLedger(sliceStore, directory);
             while (states.size() < BATCH_COUNT) {
-                commitBatch(mirror, ledger);
+                commitBatch(sliceStore, ledger);
                 if (random.nextInt(8) == 0) {
                     ledger.flushLog(0).join();
-                    ledger = openLedger(mirror, directory);
+                    ledger = openLedger(sliceStore, directory);
                 }
                 int office = random.nextInt(officeCount);
                 try (SliceView view = ledger.openView(Integer.toString(office))) {
                     while (random.nextInt(4) == 0) {
-                        commitBatch(mirror, ledger);
+                        commitBatch(sliceStore, ledger);
                     }
                     for (int count = 0; count < 4; count++) {
                         checkCatchUp(
@@ -106,7 +107,7 @@ class CatchUpPropertyTest {
                         .equals(row.getValue()));
     }
 
-    private Ledger openLedger(Mirror mirror, Path directory) throws IOException {
+    private Ledger openLedger(SliceStore sliceStore, Path directory) throws IOException {
         LedgerOptions options = new LedgerOptions(
                 Duration.ZERO,
                 Duration.ofDays(1),
@@ -118,10 +119,11 @@ class CatchUpPropertyTest {
                 Runnable::run,
                 random,
                 () -> 0);
-        return new Ledger(mirror, 1, mirror.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+        return new Ledger(
+                sliceStore, 1, sliceStore.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
     }
 
-    private void loadRows(Mirror mirror) {
+    private void loadRows(SliceStore sliceStore) {
         IntStream.range(0, officeCount).forEach(id -> writeRow(Entity.BRANCH, id, 0, 0));
         IntStream.range(0, LIST_COUNT).forEach(id -> writeRow(Entity.PRICE_LIST, id, 0, 0));
         IntStream.range(0, priceCount / 2).forEach(id -> writeRow(Entity.PRODUCT, id, 0, 0));
@@ -129,15 +131,15 @@ class CatchUpPropertyTest {
         moveList(random.nextLong());
         rows.keySet().stream()
                 .sorted(Comparator.comparingLong(Key::id))
-                .forEach(key -> mirror.loadRows(
+                .forEach(key -> sliceStore.loadRows(
                         key.entity().ordinal(),
                         List.of(requireNonNull(rows.get(key)).encodeRow(key))));
         states.add(new HashMap<>(rows));
-        mirror.commitBatch(new Position(1, 1, 0));
-        recordRowIds(mirror);
+        sliceStore.commitBatch(new Position(1, 1, 0));
+        recordRowIds(sliceStore);
     }
 
-    private void commitBatch(Mirror mirror, Ledger ledger) {
+    private void commitBatch(SliceStore sliceStore, Ledger ledger) {
         if (random.nextBoolean()) {
             // Few distinct moves recur, and each undoes its previous occurrence.
             moveList(random.nextInt(6));
@@ -154,20 +156,20 @@ class CatchUpPropertyTest {
         Stream.concat(previous.keySet().stream(), rows.keySet().stream())
                 .filter(key -> !Objects.equals(previous.get(key), rows.get(key)))
                 .sorted(Comparator.comparingLong(Key::id))
-                .forEach(key -> applyWrite(mirror, key));
+                .forEach(key -> applyWrite(sliceStore, key));
         states.add(new HashMap<>(rows));
         Position position = new Position(1, states.size(), 0);
-        ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
-        ledger.releaseHorizons(mirror::releaseHorizons);
-        recordRowIds(mirror);
+        ledger.appendBatch(position, sliceStore.commitBatch(position), () -> {});
+        ledger.releaseHorizons(sliceStore::releaseHorizons);
+        recordRowIds(sliceStore);
     }
 
-    private void applyWrite(Mirror mirror, Key key) {
+    private void applyWrite(SliceStore sliceStore, Key key) {
         Version version = rows.get(key);
         if (version == null) {
-            mirror.deleteRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id()));
+            sliceStore.deleteRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id()));
         } else {
-            mirror.upsertRow(key.entity().ordinal(), version.encodeRow(key));
+            sliceStore.upsertRow(key.entity().ordinal(), version.encodeRow(key));
         }
     }
 
@@ -228,11 +230,11 @@ class CatchUpPropertyTest {
         return omittedRows;
     }
 
-    private void recordRowIds(Mirror mirror) {
+    private void recordRowIds(SliceStore sliceStore) {
         rowIds.add(rows.keySet().stream()
                 .collect(Collectors.toMap(
                         key -> key,
-                        key -> mirror.findRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id())))));
+                        key -> sliceStore.findRow(key.entity().ordinal(), SyntheticFinvale.encodeKey(key.id())))));
     }
 
     private void checkCatchUp(Ledger ledger, SliceView view, int office, int fromHorizon, boolean omitsRows) {

@@ -2,7 +2,7 @@ package dev.slicerelay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
@@ -11,7 +11,7 @@ import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.ValueKind;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.rules.Definition;
@@ -84,27 +84,27 @@ class ComparisonTest {
     }
 
     private Map<Operation, List<Integer>> compareRows(int rowCount, RowSource remoteRows) throws IOException {
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), DEFINITION)) {
-            mirror.loadRows(0, List.of(encodeRow(1, 0)));
-            mirror.loadRows(
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), DEFINITION)) {
+            sliceStore.loadRows(0, List.of(encodeRow(1, 0)));
+            sliceStore.loadRows(
                     1,
                     IntStream.range(0, rowCount)
                             .mapToObj(id -> encodeRow(id, 0))
                             .toList());
-            mirror.commitBatch(new Position(1, 1, 1));
+            sliceStore.commitBatch(new Position(1, 1, 1));
             Ledger ledger = new Ledger(
-                    mirror,
+                    sliceStore,
                     1,
-                    mirror.getPosition(),
+                    sliceStore.getPosition(),
                     new ReentrantLock(),
                     directory.resolve("ledger"),
                     LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
-            IdCollector collector = new IdCollector(mirror.getImages(), new EnumMap<>(Operation.class));
+            IdCollector collector = new IdCollector(sliceStore.getImages(), new EnumMap<>(Operation.class));
             try (SliceView view = ledger.openView("1");
                     Comparison comparison =
                             ledger.startComparison(view, Comparison.createFirstQuery(SCHEMA, true), true, collector);
-                    InventoryScanner scanner =
-                            new InventoryScanner(SCHEMA, remoteRows, new SpillBuffer(directory, 1000))) {
+                    ComparisonScanner scanner =
+                            new ComparisonScanner(SCHEMA, remoteRows, new SpillBuffer(directory, 1000))) {
                 while (!comparison.isComplete()) {
                     byte[] answer = scanner.computeAnswer(comparison.getQuery());
                     answerBytes += answer.length;

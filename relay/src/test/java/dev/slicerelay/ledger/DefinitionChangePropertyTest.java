@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.DefinitionVariant;
-import dev.slicerelay.closure.Mirror;
 import dev.slicerelay.closure.RandomConditions;
 import dev.slicerelay.closure.RandomDatabase;
 import dev.slicerelay.closure.RandomDefinitions;
 import dev.slicerelay.closure.ReferenceEvaluator;
 import dev.slicerelay.closure.RowKey;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
@@ -58,7 +58,7 @@ class DefinitionChangePropertyTest {
 
     private RandomGenerator random;
     private RandomDatabase database;
-    private Mirror mirror;
+    private SliceStore sliceStore;
     private Ledger ledger;
     private long nowNanos;
     private long checkpointHorizon;
@@ -104,17 +104,18 @@ class DefinitionChangePropertyTest {
         database = new RandomDatabase(
                 random, base, isLarge ? 30 : random.nextInt(2, 8), isLarge ? 150 : random.nextInt(2, 25), true);
         states.add(readState(DefinitionVariant.selectAll(base)));
-        mirror = Mirror.create(directory.resolve("store"), states.getLast().definition());
+        sliceStore =
+                SliceStore.create(directory.resolve("store"), states.getLast().definition());
         try {
-            database.loadInto(mirror);
-            mirror.commitBatch(RandomConditions.createPosition(1));
+            database.loadInto(sliceStore);
+            sliceStore.commitBatch(RandomConditions.createPosition(1));
             openLedger();
             startCheckpoint();
             for (int step = 0; step < STEP_COUNT; step++) {
                 runStep();
             }
         } finally {
-            mirror.close();
+            sliceStore.close();
         }
     }
 
@@ -128,12 +129,12 @@ class DefinitionChangePropertyTest {
             case 4 -> restartRelay(latest);
             case 8 -> {
                 pending = null;
-                mirror.abandonPreparation();
+                sliceStore.abandonPreparation();
             }
             case 9, 10, 11, 12 -> commitBatch(latest);
             default -> {
                 for (int count = random.nextInt(4); count > 0; count--) {
-                    assertThat(mirror.advancePreparation(lock, 1L << random.nextInt(11)))
+                    assertThat(sliceStore.advancePreparation(lock, 1L << random.nextInt(11)))
                             .isBetween(0.0, 1.0);
                 }
                 commitBatch(active);
@@ -158,44 +159,44 @@ class DefinitionChangePropertyTest {
 
     private void prepareDefinition(DefinitionVariant variant) {
         pending = readState(variant);
-        boolean needsPreparation = mirror.needsPreparation(pending.definition());
-        BitSet emptyTables = mirror.prepareDefinition(pending.definition());
+        boolean needsPreparation = sliceStore.needsPreparation(pending.definition());
+        BitSet emptyTables = sliceStore.prepareDefinition(pending.definition());
         pending.rows().forEach((key, image) -> {
             if (emptyTables.get(key.table())) {
-                mirror.loadPendingRows(key.table(), 0, List.of(image));
+                sliceStore.loadPendingRows(key.table(), 0, List.of(image));
             }
         });
         if (!needsPreparation) {
             assertThat(emptyTables.isEmpty()).isTrue();
-            assertThat(mirror.advancePreparation(lock, 0)).isEqualTo(1.0);
+            assertThat(sliceStore.advancePreparation(lock, 0)).isEqualTo(1.0);
         }
     }
 
-    /** Writes only what differs from the rows that the mirror has. */
+    /** Writes only what differs from the rows that the store has. */
     private void commitBatch(DefinitionVariant variant) {
         database.runTransaction(random.nextInt(random.nextBoolean() ? 4 : 20), random.nextInt(8) == 0);
         State next = readState(variant);
         Schema schema = next.definition().schema();
         Map<RowKey, byte[]> storedRows = convertRows(states.getLast(), _ -> true, schema);
-        if (next.definition().id() != mirror.getDefinition().id()) {
+        if (next.definition().id() != sliceStore.getDefinition().id()) {
             if (pending != null
                     && pending.definition().id() == next.definition().id()) {
-                BitSet loadedTables = mirror.findMissingTables(next.definition());
+                BitSet loadedTables = sliceStore.findMissingTables(next.definition());
                 storedRows.putAll(convertRows(pending, key -> loadedTables.get(key.table()), schema));
             }
             pending = null;
-            mirror.changeDefinition(next.definition());
+            sliceStore.changeDefinition(next.definition());
             ledger = schema.equals(ledger.getSchema()) ? ledger : ledger.createSuccessor(schema);
         }
         Stream.concat(storedRows.keySet().stream(), next.rows().keySet().stream())
                 .filter(key -> !Arrays.equals(storedRows.get(key), next.rows().get(key)))
-                .forEach(key -> new RandomDatabase.Write(key, next.rows().get(key)).applyTo(mirror));
+                .forEach(key -> new RandomDatabase.Write(key, next.rows().get(key)).applyTo(sliceStore));
         states.add(next);
         Position position = RandomConditions.createPosition(states.size());
         nowNanos++;
-        ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
-        ledger.releaseHorizons(mirror::releaseHorizons);
-        assertThat(mirror.getRowCount()).isEqualTo(next.rows().size());
+        ledger.appendBatch(position, sliceStore.commitBatch(position), () -> {});
+        ledger.releaseHorizons(sliceStore::releaseHorizons);
+        assertThat(sliceStore.getRowCount()).isEqualTo(next.rows().size());
         next.slices().forEach(this::checkOffice);
     }
 
@@ -223,7 +224,7 @@ class DefinitionChangePropertyTest {
             checkpoint.join();
         }
         ledger.flushLog(checkpointHorizon).join();
-        checkpoint = mirror.startCheckpoint();
+        checkpoint = sliceStore.startCheckpoint();
         checkpointHorizon = states.size();
     }
 
@@ -234,17 +235,17 @@ class DefinitionChangePropertyTest {
         }
         states.subList((int) checkpoint.join().horizon(), states.size()).clear();
         pending = null;
-        mirror.close();
-        mirror = Mirror.open(directory.resolve("store"), variant.createDefinition())
+        sliceStore.close();
+        sliceStore = SliceStore.open(directory.resolve("store"), variant.createDefinition())
                 .orElseThrow();
-        assertThat(mirror.getDefinition().id())
+        assertThat(sliceStore.getDefinition().id())
                 .isEqualTo(states.getLast().definition().id());
         openLedger();
         states.getLast().slices().forEach(this::checkOffice);
         if (random.nextBoolean()) {
             prepareDefinition(variant);
             startCheckpoint();
-            ledger.releaseHorizons(mirror::releaseHorizons);
+            ledger.releaseHorizons(sliceStore::releaseHorizons);
         }
         commitBatch(variant);
     }
@@ -261,15 +262,17 @@ class DefinitionChangePropertyTest {
                 Runnable::run,
                 random,
                 () -> nowNanos);
-        ledger = new Ledger(mirror, 1, mirror.getPosition(), lock, directory.resolve("ledger"), options);
+        ledger = new Ledger(sliceStore, 1, sliceStore.getPosition(), lock, directory.resolve("ledger"), options);
     }
 
     private void checkOffice(String officeId, Set<RowKey> slice) {
-        int slot = mirror.findOfficeSlot(officeId);
+        int slot = sliceStore.findOfficeSlot(officeId);
         assertThat(states.getLast().rows().keySet().stream()
-                        .filter(key -> mirror.getSets()
+                        .filter(key -> sliceStore
+                                .getSets()
                                 .containsOffice(
-                                        mirror.getSet(key.table(), mirror.findRow(key.table(), key.getKey())), slot))
+                                        sliceStore.getSet(key.table(), sliceStore.findRow(key.table(), key.getKey())),
+                                        slot))
                         .collect(Collectors.toSet()))
                 .as("slice of office %s at horizon %d", officeId, states.size())
                 .isEqualTo(slice);

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.ChangeSet;
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.ledger.PriceListModel.TableKey;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
@@ -52,16 +52,16 @@ class MovePlanPropertyTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void chunksHaveExactlyTheDifferenceOfEachSlice(long seed) throws IOException {
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), PriceListModel.DEFINITION)) {
-            mirror.commitBatch(new Position(1, 1, 1));
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), PriceListModel.DEFINITION)) {
+            sliceStore.commitBatch(new Position(1, 1, 1));
             // The large database has batches that several threads index and sort.
-            new Scenario(mirror, new SplittableRandom(seed), seed % 12 == 0 ? 12_000 : 400, directory)
+            new Scenario(sliceStore, new SplittableRandom(seed), seed % 12 == 0 ? 12_000 : 400, directory)
                     .runBatches(seed % 12 == 0 ? 12 : 40);
         }
     }
 
     private static final class Scenario {
-        private final Mirror mirror;
+        private final SliceStore sliceStore;
         private final SplittableRandom random;
         private final int keyCount;
         private final PriceListModel model;
@@ -74,11 +74,11 @@ class MovePlanPropertyTest {
         private long nanos;
         private int sharedRowCount;
 
-        Scenario(Mirror mirror, SplittableRandom random, int keyCount, Path directory) throws IOException {
-            this.mirror = mirror;
+        Scenario(SliceStore sliceStore, SplittableRandom random, int keyCount, Path directory) throws IOException {
+            this.sliceStore = sliceStore;
             this.random = random;
             this.keyCount = keyCount;
-            model = new PriceListModel(mirror, random);
+            model = new PriceListModel(sliceStore, random);
             LedgerOptions options = new LedgerOptions(
                     Duration.ofSeconds(8),
                     Duration.ofDays(1),
@@ -92,7 +92,7 @@ class MovePlanPropertyTest {
                     random.split(),
                     () -> nanos);
             ledger = new Ledger(
-                    mirror, 1, mirror.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+                    sliceStore, 1, sliceStore.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
         }
 
         void runBatches(int batchCount) {
@@ -151,16 +151,16 @@ class MovePlanPropertyTest {
         }
 
         private void commitBatch() {
-            long horizon = mirror.getPosition().horizon() + 1;
-            ChangeSet changes = mirror.commitBatch(new Position(1, horizon, horizon));
-            ledger.appendBatch(mirror.getPosition(), changes, () -> {});
+            long horizon = sliceStore.getPosition().horizon() + 1;
+            ChangeSet changes = sliceStore.commitBatch(new Position(1, horizon, horizon));
+            ledger.appendBatch(sliceStore.getPosition(), changes, () -> {});
             nanos += Duration.ofSeconds(1).toNanos();
-            ledger.releaseHorizons(mirror::releaseHorizons);
+            ledger.releaseHorizons(sliceStore::releaseHorizons);
             offices.forEach(office -> office.slicesByHorizon.put(horizon, model.computeSlice(office.id)));
         }
 
         private void deliverChanges(Office office) {
-            int slot = mirror.findOfficeSlot(Integer.toString(office.id));
+            int slot = sliceStore.findOfficeSlot(Integer.toString(office.id));
             Set<TableKey> sentKeys = new HashSet<>();
             try (RecentChanges changes = requireNonNull(ledger.findRecentChanges(
                             office.horizon, slot, 0, random.nextBoolean() ? 30 : Integer.MAX_VALUE));
@@ -200,7 +200,7 @@ class MovePlanPropertyTest {
         }
 
         private Chunk encodeEntries(RowGroup group, int firstRow, int maxBytes) {
-            List<byte[]> images = group.readEntries(SCHEMA, mirror.getImages(), firstRow, maxBytes).stream()
+            List<byte[]> images = group.readEntries(SCHEMA, sliceStore.getImages(), firstRow, maxBytes).stream()
                     .map(RowGroup.Entry::image)
                     .toList();
             return ChunkCodec.encodeChunk(SCHEMA, group.table(), group.operation(), null, images);

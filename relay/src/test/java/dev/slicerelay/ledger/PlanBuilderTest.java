@@ -2,7 +2,7 @@ package dev.slicerelay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Position;
@@ -82,10 +82,11 @@ class PlanBuilderTest {
     private Map<Operation, List<Integer>> planEachOperation(int table, List<Integer> ids) throws IOException {
         Definition definition =
                 new Definition(1, SCHEMA, 0, true, List.of(new Rule(table, new Rule.AllOffices(), null, 1)));
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), definition)) {
-            mirror.loadRows(0, List.of(encodeRow(1)));
-            mirror.loadRows(table, ids.stream().map(PlanBuilderTest::encodeRow).toList());
-            mirror.commitBatch(new Position(1, 1, 1));
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), definition)) {
+            sliceStore.loadRows(0, List.of(encodeRow(1)));
+            sliceStore.loadRows(
+                    table, ids.stream().map(PlanBuilderTest::encodeRow).toList());
+            sliceStore.commitBatch(new Position(1, 1, 1));
             LedgerOptions options = new LedgerOptions(
                     Duration.ofDays(1),
                     Duration.ofDays(1),
@@ -98,16 +99,17 @@ class PlanBuilderTest {
                     new SplittableRandom(1),
                     () -> 0);
             Ledger ledger = new Ledger(
-                    mirror, 1, mirror.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
+                    sliceStore, 1, sliceStore.getPosition(), new ReentrantLock(), directory.resolve("ledger"), options);
             try (SliceView view = ledger.openView("1");
-                    PlanBuilder builder = new PlanBuilder(directory, options, SCHEMA, mirror.getImages())) {
+                    PlanBuilder builder = new PlanBuilder(directory, options, SCHEMA, sliceStore.getImages())) {
                 view.scanRows(table, -1, (row, address) -> {
                     builder.insertRow(table, row, address);
                     builder.updateRow(table, row, address, address);
-                    builder.deleteKey(table, encodeKey(table, mirror.getImages().readImage(address)));
+                    builder.deleteKey(
+                            table, encodeKey(table, sliceStore.getImages().readImage(address)));
                 });
                 try (Plan plan = builder.buildPlan(view)) {
-                    return readIds(plan, table, mirror.getImages());
+                    return readIds(plan, table, sliceStore.getImages());
                 }
             }
         }

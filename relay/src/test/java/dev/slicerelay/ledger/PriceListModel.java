@@ -1,6 +1,6 @@
 package dev.slicerelay.ledger;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.RowWriter;
@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** A source of offices, products, lists, assignments and prices that writes through to a mirror, and computes slices itself. */
+/** A source of offices, products, lists, assignments and prices that writes through to a store, and computes slices itself. */
 final class PriceListModel {
     static final int OFFICE = 0;
     static final int PRODUCT = 1;
@@ -58,7 +58,7 @@ final class PriceListModel {
                     new Rule(LIST, new Rule.ParentOf(0), null, 2),
                     new Rule(PRICE, new Rule.ChildOf(1), null, 3)));
 
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final RandomGenerator random;
     private final Map<TableKey, StoredRow> rows = new HashMap<>();
 
@@ -67,8 +67,8 @@ final class PriceListModel {
     @SuppressWarnings("ArrayRecordComponent")
     private record StoredRow(long list, long reference, byte[] image) {}
 
-    PriceListModel(Mirror mirror, RandomGenerator random) {
-        this.mirror = mirror;
+    PriceListModel(SliceStore sliceStore, RandomGenerator random) {
+        this.sliceStore = sliceStore;
         this.random = random;
     }
 
@@ -90,13 +90,13 @@ final class PriceListModel {
         }
         byte[] image = writer.finishRow();
         rows.put(new TableKey(table, id), new StoredRow(list, reference, image));
-        mirror.upsertRow(table, image);
+        sliceStore.upsertRow(table, image);
     }
 
     void deleteRow(int table, long id) {
         StoredRow row = rows.remove(new TableKey(table, id));
         if (row != null) {
-            mirror.deleteRow(table, RowWriter.extractKey(SCHEMA.getTable(table), row.image()));
+            sliceStore.deleteRow(table, RowWriter.extractKey(SCHEMA.getTable(table), row.image()));
         }
     }
 

@@ -2,7 +2,7 @@ package dev.slicerelay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
@@ -69,19 +69,19 @@ class SharedScanTest {
     @ValueSource(ints = {63, 64})
     void viewsOlderAndNewerThanSharedRangesAreExact(int officeCount, @TempDir Path directory) throws IOException {
         IntStream.range(0, ROW_COUNT).forEach(id -> rows.put(id, encodeRow(id, id / 3 % 64)));
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), DEFINITION)) {
-            mirror.loadRows(
+        try (SliceStore sliceStore = SliceStore.create(directory.resolve("store"), DEFINITION)) {
+            sliceStore.loadRows(
                     0,
                     IntStream.range(0, officeCount)
                             .mapToObj(id -> encodeRow(id, 0))
                             .toList());
-            mirror.loadRows(ITEM, List.copyOf(rows.values()));
-            mirror.loadRows(LINE, List.copyOf(rows.values()));
-            mirror.commitBatch(new Position(1, 1, 1));
+            sliceStore.loadRows(ITEM, List.copyOf(rows.values()));
+            sliceStore.loadRows(LINE, List.copyOf(rows.values()));
+            sliceStore.commitBatch(new Position(1, 1, 1));
             Ledger ledger = new Ledger(
-                    mirror,
+                    sliceStore,
                     1,
-                    mirror.getPosition(),
+                    sliceStore.getPosition(),
                     new ReentrantLock(),
                     directory.resolve("ledger"),
                     LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
@@ -89,10 +89,10 @@ class SharedScanTest {
             for (int horizon = 2; horizon < 10; horizon++) {
                 // The office of the last view has a slot beyond those of the shared ranges.
                 int office = officeCount - 9 + horizon;
-                mirror.upsertRow(0, encodeRow(office, 0));
-                changeRows(mirror);
+                sliceStore.upsertRow(0, encodeRow(office, 0));
+                changeRows(sliceStore);
                 Position position = new Position(1, horizon, horizon);
-                ledger.appendBatch(position, mirror.commitBatch(position), () -> {});
+                ledger.appendBatch(position, sliceStore.commitBatch(position), () -> {});
                 views.add(new OpenView(ledger.openView(Integer.toString(office)), office, new HashMap<>(rows)));
                 if (horizon == 6 || horizon == 9) {
                     views.forEach(view -> assertExact(ledger, view));
@@ -101,18 +101,18 @@ class SharedScanTest {
         }
     }
 
-    private void changeRows(Mirror mirror) {
+    private void changeRows(SliceStore sliceStore) {
         for (int change = 0; change < 3000; change++) {
             int id = random.nextInt(ROW_COUNT + 1000);
             if (change % 10 == 0) {
                 rows.remove(id);
                 Stream.of(ITEM, LINE)
-                        .forEach(table -> mirror.deleteRow(
+                        .forEach(table -> sliceStore.deleteRow(
                                 table, RowWriter.extractKey(SCHEMA.getTable(table), encodeRow(id, 0))));
             } else {
                 byte[] image = encodeRow(id, random.nextInt(65));
                 rows.put(id, image);
-                Stream.of(ITEM, LINE).forEach(table -> mirror.upsertRow(table, image));
+                Stream.of(ITEM, LINE).forEach(table -> sliceStore.upsertRow(table, image));
             }
         }
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.ChangeSet;
-import dev.slicerelay.closure.Mirror;
+import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.SyntheticFinvale;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.model.Position;
@@ -27,24 +27,26 @@ class UndoneMovesTest {
 
     @Test
     void catchUpIsEmptyAndNeedsNoMemoryForTheMovedKeys(@TempDir Path directory) throws IOException {
-        try (Mirror mirror = Mirror.create(directory.resolve("store"), SyntheticFinvale.createDefinition())) {
-            loadRows(mirror);
-            Ledger ledger = openLedger(mirror, directory);
+        try (SliceStore sliceStore =
+                SliceStore.create(directory.resolve("store"), SyntheticFinvale.createDefinition())) {
+            loadRows(sliceStore);
+            Ledger ledger = openLedger(sliceStore, directory);
             for (int move = 0; move < 2 * LIST_COUNT; move++) {
                 for (int office = 0; office < OFFICE_COUNT; office++) {
                     int id = move % LIST_COUNT * OFFICE_COUNT + office;
                     if (move < LIST_COUNT) {
-                        mirror.upsertRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeRow(id, 0, office, move));
+                        sliceStore.upsertRow(
+                                Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeRow(id, 0, office, move));
                     } else {
-                        mirror.deleteRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeKey(id));
+                        sliceStore.deleteRow(Entity.ASSIGNMENT.ordinal(), SyntheticFinvale.encodeKey(id));
                     }
                 }
-                Position position = new Position(1, mirror.getPosition().horizon() + 1, 0);
-                ChangeSet changes = mirror.commitBatch(position);
+                Position position = new Position(1, sliceStore.getPosition().horizon() + 1, 0);
+                ChangeSet changes = sliceStore.commitBatch(position);
                 assertThat((long) changes.size()).isGreaterThan(LIST_ROW_COUNT);
                 ledger.appendBatch(position, changes, () -> {});
                 try (RecentChanges recent = requireNonNull(ledger.findRecentChanges(
-                        OFFICE_POSITION.horizon(), mirror.findOfficeSlot("0"), 0, Integer.MAX_VALUE))) {
+                        OFFICE_POSITION.horizon(), sliceStore.findOfficeSlot("0"), 0, Integer.MAX_VALUE))) {
                     if (move < LIST_COUNT || move == 2 * LIST_COUNT - 1) {
                         assertThat(recent.isMergeable())
                                 .as("only moves that do not cancel are merged by row")
@@ -57,7 +59,7 @@ class UndoneMovesTest {
                     .as("the uninvolved office")
                     .isTrue();
             ledger.flushLog(0).join();
-            mirror.startCheckpoint().join();
+            sliceStore.startCheckpoint().join();
         }
         String output = CommandResult.run(List.of(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -74,9 +76,9 @@ class UndoneMovesTest {
     /** Opens the relay directory in the first argument, and prints the row count of each office's catch-up. */
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
-        try (Mirror mirror = Mirror.open(directory.resolve("store"), SyntheticFinvale.createDefinition())
+        try (SliceStore sliceStore = SliceStore.open(directory.resolve("store"), SyntheticFinvale.createDefinition())
                 .orElseThrow()) {
-            Ledger ledger = openLedger(mirror, directory);
+            Ledger ledger = openLedger(sliceStore, directory);
             for (int office = 0; office < OFFICE_COUNT; office++) {
                 try (Plan plan = requireNonNull(ledger.planCatchUp(Integer.toString(office), OFFICE_POSITION))) {
                     System.out.println(plan.getRowCount());
@@ -85,28 +87,28 @@ class UndoneMovesTest {
         }
     }
 
-    private static void loadRows(Mirror mirror) {
-        mirror.loadRows(
+    private static void loadRows(SliceStore sliceStore) {
+        sliceStore.loadRows(
                 Entity.BRANCH.ordinal(),
                 LongStream.rangeClosed(0, OFFICE_COUNT)
                         .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0))
                         .toList());
         for (long list = 0; list < LIST_COUNT; list++) {
-            mirror.loadRows(Entity.PRICE_LIST.ordinal(), List.of(SyntheticFinvale.encodeRow(list, 0, 0)));
-            mirror.loadRows(
+            sliceStore.loadRows(Entity.PRICE_LIST.ordinal(), List.of(SyntheticFinvale.encodeRow(list, 0, 0)));
+            sliceStore.loadRows(
                     Entity.PRICE.ordinal(),
                     LongStream.range(list * LIST_ROW_COUNT, (list + 1) * LIST_ROW_COUNT)
                             .mapToObj(id -> SyntheticFinvale.encodeRow(id, 0, id / LIST_ROW_COUNT, 0, 0))
                             .toList());
         }
-        mirror.commitBatch(OFFICE_POSITION);
+        sliceStore.commitBatch(OFFICE_POSITION);
     }
 
-    private static Ledger openLedger(Mirror mirror, Path directory) throws IOException {
+    private static Ledger openLedger(SliceStore sliceStore, Path directory) throws IOException {
         return new Ledger(
-                mirror,
+                sliceStore,
                 1,
-                mirror.getPosition(),
+                sliceStore.getPosition(),
                 new ReentrantLock(),
                 directory.resolve("ledger"),
                 LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));

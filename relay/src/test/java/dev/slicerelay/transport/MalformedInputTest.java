@@ -55,8 +55,8 @@ class MalformedInputTest {
     @Test
     void acceptsLargerFramesOnlyUpToOfficeLimit() throws IOException {
         FrameSocket session = relay.openSession(token);
-        session.writeMessage(new Message.InventoryPage(1, new byte[MessageCodec.MAX_OFFICE_FRAME_BYTES - 16], true));
-        assertThat(session.readMessage(TIMEOUT_MILLIS)).isInstanceOf(Message.InventoryPage.class);
+        session.writeMessage(new Message.ComparisonPage(1, new byte[MessageCodec.MAX_OFFICE_FRAME_BYTES - 16], true));
+        assertThat(session.readMessage(TIMEOUT_MILLIS)).isInstanceOf(Message.ComparisonPage.class);
         session.writeBytes(encodeFrame(MessageCodec.MAX_OFFICE_FRAME_BYTES + 1));
         assertRejected(session, Reason.PROTOCOL_ERROR);
     }

@@ -36,7 +36,7 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
             new ArrayList<>(List.of(new Backup(OfficeFile.Snapshot.EMPTY, OfficeState.EMPTY, Set.of())));
     private @Nullable OfficeDatabase database;
     private OfficeState state = OfficeState.EMPTY;
-    private boolean wasInspected;
+    private boolean wasCompared;
     private boolean wasErased;
     private boolean hidesAuditRequests;
 
@@ -140,20 +140,20 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
         readState(schema);
         assertThat(state.position()).isEqualTo(to.get());
         checker.checkDelivery(before, changes, state, hasConstraints, hadStaleRows);
-        if (!wasInspected) {
+        if (!wasCompared) {
             checker.recordDeliveryWithoutComparison(before, state);
         }
-        wasInspected = false;
+        wasCompared = false;
         if (environment.shouldInjectFault(50)) {
             takeBackup();
         }
     }
 
-    /** Returns whether {@code error} is empty, injected, or that of an inspection which an erasure has ended. */
+    /** Returns whether {@code error} is empty, injected, or that of a comparison which an erasure has ended. */
     boolean isExpectedError(String error) {
         return error.isEmpty()
                 || error.equals(INJECTED_FAILURE)
-                || (wasErased && error.equals("the inspection is closed"));
+                || (wasErased && error.equals("the comparison is closed"));
     }
 
     private static Position failCommit() {
@@ -209,16 +209,16 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public OfficeDatabase.Inspection openInspection(Schema schema) {
-        wasInspected = true;
-        OfficeDatabase.Inspection inspection = getDatabase().openInspection(schema);
+    public OfficeDatabase.ComparisonSnapshot openComparison(Schema schema) {
+        wasCompared = true;
+        OfficeDatabase.ComparisonSnapshot comparisonSnapshot = getDatabase().openComparison(schema);
         Schema storedSchema = state.schema();
-        return new OfficeDatabase.Inspection() {
+        return new OfficeDatabase.ComparisonSnapshot() {
             @Override
             public void scanTable(int tableIndex, Consumer<Row> consumer) {
                 Table table = schema.getTable(tableIndex);
                 boolean isNewTable = Images.findTable(storedSchema, table.id()).isEmpty();
-                inspection.scanTable(tableIndex, row -> {
+                comparisonSnapshot.scanTable(tableIndex, row -> {
                     if (isNewTable) {
                         checker.wire.addInheritedRow(RowId.fromKey(table, RowWriter.encodeKey(table, row)));
                     }
@@ -228,7 +228,7 @@ final class CheckedOfficeDatabase implements OfficeDatabase {
 
             @Override
             public void close() {
-                inspection.close();
+                comparisonSnapshot.close();
             }
         };
     }

@@ -8,7 +8,7 @@ enum CoveragePoint {
     CATCH_UP_FROM_REOPENED_LOG,
     RECONCILIATION,
     RECONCILIATION_PAST_LOG_RETENTION,
-    INVENTORY_BUCKET_SPLIT,
+    COMPARISON_BUCKET_SPLIT,
     COMPARISON_RESTARTED_AFTER_REVOCATION,
     RESUMED_TRANSFER,
     RESUMED_TRANSFER_WITH_REPEATED_KEY,
@@ -50,7 +50,7 @@ enum CoveragePoint {
     int getRequiredSeedCount() {
         return switch (this) {
             case CATCH_UP_FROM_REOPENED_LOG,
-                    INVENTORY_BUCKET_SPLIT,
+                    COMPARISON_BUCKET_SPLIT,
                     COMPARISON_RESTARTED_AFTER_REVOCATION,
                     SPILLED_SPOOL,
                     REPAIRED_LOCAL_EDIT,

@@ -49,8 +49,8 @@ final class SimulatedOffice implements OfficeSession.Listener {
     private long lastMessageMillis;
     private Position deliveryStart = Position.NONE;
 
-    /** The inspection of the last query, unless that was its first. */
-    private long advancedInspectionId;
+    /** The comparison of the last query, unless that was its first. */
+    private long advancedComparisonId;
 
     SimulatedOffice(
             Environment environment, ModelSource source, List<SimulatedRelay> relays, String id, Path spoolDirectory) {
@@ -164,7 +164,7 @@ final class SimulatedOffice implements OfficeSession.Listener {
         } catch (OfficeDatabaseException _) {
             disconnectFrom(sender, DisconnectCause.LOCAL_FAILURE);
         }
-        if ((message instanceof Message.Chunk || message instanceof Message.InventoryRequest)
+        if ((message instanceof Message.Chunk || message instanceof Message.ComparisonRequest)
                 && environment.shouldInjectFault(chunkDropPercent)) {
             sender.dropConnection();
         }
@@ -228,15 +228,15 @@ final class SimulatedOffice implements OfficeSession.Listener {
             environment.recordCoverageIf(
                     begin.firstChunkIndex() == 0 && begin.expectedRowCount() > relay.ledgerOptions.planHeapBytes(),
                     CoveragePoint.SPILLED_PLAN);
-        } else if (message instanceof Message.InventoryRequest request) {
+        } else if (message instanceof Message.ComparisonRequest request) {
             boolean isFirstQuery = request.query().scopes().getFirst().splitBits() == 0;
             environment.recordCoverageIf(
-                    isFirstQuery && request.inspectionId() == advancedInspectionId,
+                    isFirstQuery && request.comparisonId() == advancedComparisonId,
                     CoveragePoint.COMPARISON_RESTARTED_AFTER_REVOCATION);
-            advancedInspectionId = isFirstQuery ? 0 : request.inspectionId();
+            advancedComparisonId = isFirstQuery ? 0 : request.comparisonId();
             environment.recordCoverageIf(
                     request.query().scopes().stream().anyMatch(scope -> scope.depth() > 0),
-                    CoveragePoint.INVENTORY_BUCKET_SPLIT);
+                    CoveragePoint.COMPARISON_BUCKET_SPLIT);
             environment.recordCoverageIf(
                     request.query().scopes().getFirst().splitBits() == 0
                             && request.query().scopes().size()

@@ -145,7 +145,7 @@ class OfficeClosureTest {
 
         assertThat(readFirstStep(Token.readFile(office.getTokenFile()), position))
                 .isInstanceOf(Message.Begin.class);
-        assertThat(readFirstStep(newToken, position)).isInstanceOf(Message.InventoryRequest.class);
+        assertThat(readFirstStep(newToken, position)).isInstanceOf(Message.ComparisonRequest.class);
     }
 
     /** Returns the message with which the relay starts to bring an office forward from {@code position}. */

@@ -28,7 +28,7 @@ class SchemaWithinSessionTest {
         fixture.awaitExactSlices();
         try (RecordingOffice office = new RecordingOffice(cluster)) {
             office.connectTo(relay);
-            changeSchemaAt(office, Message.InventoryRequest.class, "ALTER TABLE document ADD tier int DEFAULT 1");
+            changeSchemaAt(office, Message.ComparisonRequest.class, "ALTER TABLE document ADD tier int DEFAULT 1");
             changeSchemaAt(office, Message.Chunk.class, "ALTER TABLE document DROP version, ADD note text");
             assertThat(office.receiveChunks(Integer.MAX_VALUE)).isTrue();
             assertThat(office.getDatabase().queryRows("SELECT name FROM pragma_table_info('document')"))
@@ -37,7 +37,7 @@ class SchemaWithinSessionTest {
             changeSchemaAt(office, Message.Commit.class, "ALTER TABLE document RENAME note TO remark");
 
             office.getDatabase().execute("UPDATE document SET tier = 9 WHERE id = (SELECT min(id) FROM document)");
-            changeSchemaAt(office, Message.InventoryRequest.class, "ALTER TABLE document DROP remark");
+            changeSchemaAt(office, Message.ComparisonRequest.class, "ALTER TABLE document DROP remark");
             while (!relay.readLog().contains("Office 1 differs")) {
                 Message message = office.readMessage();
                 if (relay.readLog().contains("Office 1 differs")) {

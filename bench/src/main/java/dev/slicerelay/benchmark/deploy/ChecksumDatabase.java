@@ -1,6 +1,5 @@
 package dev.slicerelay.benchmark.deploy;
 
-import java.util.Set;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
@@ -14,6 +13,7 @@ import dev.slicerelay.protocol.RowBlock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,17 +120,18 @@ final class ChecksumDatabase implements OfficeDatabase {
     }
 
     @Override
-    public Inspection openInspection(Schema inspectedSchema) {
-        return new EmptyInspection(inspectedSchema, checksums.keySet());
+    public ComparisonSnapshot openComparison(Schema comparedSchema) {
+        return new EmptySnapshot(comparedSchema, checksums.keySet());
     }
 
-    /** The first load of a table starts by inspecting it. */
-    private record EmptyInspection(Schema schema, Set<String> loadedTables) implements Inspection {
+    /** The first load of a table starts with a comparison. */
+    private record EmptySnapshot(Schema schema, Set<String> loadedTables) implements ComparisonSnapshot {
         @Override
         public void scanTable(int table, Consumer<Row> consumer) {
-if (loadedTables.contains(schema.getTable(table).name())) {
-            throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
-        }}
+            if (loadedTables.contains(schema.getTable(table).name())) {
+                throw new UnsupportedOperationException("a checksum-only client has no rows to audit or reconcile");
+            }
+        }
 
         @Override
         public void close() {}

@@ -110,7 +110,7 @@ public final class SpoolProbe implements OfficeDatabase {
     }
 
     @Override
-    public Inspection openInspection(Schema inspectedSchema) {
+    public ComparisonSnapshot openComparison(Schema comparedSchema) {
         throw new UnsupportedOperationException("a spool probe has no rows to audit or reconcile");
     }
 

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An office's replicated tables, position and exceptions. One thread at a time calls it; only an {@link Inspection} may
+ * An office's replicated tables, position and exceptions. One thread at a time calls it; only a {@link ComparisonSnapshot} may
  * be used concurrently. A method that fails throws {@link OfficeDatabaseException}, changes nothing and may be called
  * again: a lost database connection is reopened.
  */
@@ -60,16 +60,16 @@ public interface OfficeDatabase extends AutoCloseable {
     /** Returns up to {@code limit} exceptions after {@code cursor}, which is 0 for the first page. */
     ExceptionPage readExceptions(long cursor, int limit);
 
-    /** Opens a read snapshot, before returning, of the office's inventory projected on {@code schema}. */
-    Inspection openInspection(Schema schema);
+    /** Opens a read snapshot, before returning, of the office's rows projected on {@code schema}. */
+    ComparisonSnapshot openComparison(Schema schema);
 
-    /** Records that the last delivery has repaired whatever the preceding inspections found. */
+    /** Records that the last delivery has repaired whatever the preceding comparisons found. */
     default void confirmRepair() {}
 
     /** Stores that the rows include every commit before {@code time}, by this machine's clock. It ignores a locked database. */
     default void storeFreshness(Instant time) {}
 
-    /** Erases the values of removed rows from a SQLite database's files, and closes its inspections. It rewrites the file. */
+    /** Erases the values of removed rows from a SQLite database's files, and closes its comparisons. It rewrites the file. */
     default void eraseRemovedValues() {}
 
     /** Returns whether a delivery blocks every local writer, and should therefore not wait for the network. */
@@ -87,7 +87,7 @@ public interface OfficeDatabase extends AutoCloseable {
      * The office's rows overlaid with its exceptions: a parked or held insert or update is present with its pending
      * image, and a parked delete or retained row is absent. Any one thread may scan and close it.
      */
-    interface Inspection extends RowSource, AutoCloseable {
+    interface ComparisonSnapshot extends RowSource, AutoCloseable {
         @Override
         void close();
     }

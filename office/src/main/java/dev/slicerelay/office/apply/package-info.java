@@ -9,7 +9,7 @@
  *   <li>{@code rows}: writes changes, and parks, holds or retains those that cannot be written.
  *   <li>{@code migration}: makes the local tables match a schema.
  *   <li>{@code merge}: writes a large delivery directly into SQLite's pages.
- *   <li>{@code jdbc}: transactions, reconnection and inspections.
+ *   <li>{@code jdbc}: transactions, reconnection and comparisons.
  * </ol>
  */
 package dev.slicerelay.office.apply;

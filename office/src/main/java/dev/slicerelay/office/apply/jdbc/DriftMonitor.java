@@ -1,20 +1,20 @@
 package dev.slicerelay.office.apply.jdbc;
 
 /**
- * Tracks what other connections may have done to replicated rows, and what inspections have found since. The writer's
- * thread and inspection threads share it.
+ * Tracks what other connections may have done to replicated rows, and what comparisons have found since. The writer's
+ * thread and comparison threads share it.
  */
 final class DriftMonitor {
     private long writeCount;
-    private long inspectingWriteCount;
-    private long inspectedWriteCount;
+    private long comparingWriteCount;
+    private long comparedWriteCount;
     private long repairedWriteCount;
     private long orphanFreeWriteCount;
     private long recountCount;
     private long totalRowCountDelta;
     private long rowCount;
 
-    /** The counters at the snapshot of an inspection. */
+    /** The counters at the snapshot of a comparison. */
     record Mark(long writeCount, long recountCount, long totalRowCountDelta) {}
 
     synchronized void recordExternalWrite() {
@@ -26,16 +26,16 @@ final class DriftMonitor {
     }
 
     synchronized boolean isAuditRequested() {
-        return inspectingWriteCount < writeCount;
+        return comparingWriteCount < writeCount;
     }
 
     synchronized boolean mayHaveOrphans() {
         return orphanFreeWriteCount < writeCount;
     }
 
-    /** Records that the differences which complete inspections have revealed are repaired. */
+    /** Records that the differences which complete comparisons have revealed are repaired. */
     synchronized void recordRepair() {
-        repairedWriteCount = inspectedWriteCount;
+        repairedWriteCount = comparedWriteCount;
     }
 
     synchronized boolean isVerified() {
@@ -56,15 +56,15 @@ final class DriftMonitor {
         totalRowCountDelta += delta;
     }
 
-    synchronized Mark startInspection() {
-        inspectingWriteCount = writeCount;
+    synchronized Mark startComparison() {
+        comparingWriteCount = writeCount;
         return new Mark(writeCount, recountCount, totalRowCountDelta);
     }
 
-    /** Records an inspection that has scanned every table. */
-    synchronized void completeInspection(Mark mark, long countedRows, boolean orphanFree) {
-        inspectedWriteCount = Math.max(inspectedWriteCount, mark.writeCount());
-        inspectingWriteCount = Math.max(inspectingWriteCount, inspectedWriteCount);
+    /** Records a comparison that has scanned every table. */
+    synchronized void completeComparison(Mark mark, long countedRows, boolean orphanFree) {
+        comparedWriteCount = Math.max(comparedWriteCount, mark.writeCount());
+        comparingWriteCount = Math.max(comparingWriteCount, comparedWriteCount);
         if (orphanFree) {
             orphanFreeWriteCount = Math.max(orphanFreeWriteCount, mark.writeCount());
         }
@@ -73,8 +73,8 @@ final class DriftMonitor {
         }
     }
 
-    /** Requests the audit again, because an inspection has ended before it had scanned every table. */
-    synchronized void abandonInspection() {
-        inspectingWriteCount = inspectedWriteCount;
+    /** Requests the audit again, because a comparison has ended before it had scanned every table. */
+    synchronized void abandonComparison() {
+        comparingWriteCount = comparedWriteCount;
     }
 }

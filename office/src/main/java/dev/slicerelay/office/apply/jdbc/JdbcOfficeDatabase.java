@@ -33,7 +33,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private final String sourceId;
     private final long minMergedRowCount;
     private final DriftMonitor drift = new DriftMonitor();
-    private final List<SnapshotInspection> inspections = new ArrayList<>();
+    private final List<JdbcComparisonSnapshot> comparisons = new ArrayList<>();
     private @Nullable DatabaseWriter writer;
     private long exceptionVersion;
     private String deliveryError = "";
@@ -115,7 +115,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
                 Schema stored = current.getSchema();
                 if (stored != null && !stored.equals(schema)) {
                     // In PostgreSQL, DDL would wait for their table locks.
-                    inspections.forEach(SnapshotInspection::close);
+                    comparisons.forEach(JdbcComparisonSnapshot::close);
                 }
                 current.applyDelivery(schema, to, chunks, expectedRowCount);
                 if (!schema.equals(stored)) {
@@ -160,15 +160,15 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     }
 
     @Override
-    public Inspection openInspection(Schema schema) {
+    public ComparisonSnapshot openComparison(Schema schema) {
         checkAdoption(schema);
-        SnapshotInspection inspection = callWriter(current -> {
+        JdbcComparisonSnapshot snapshot = callWriter(current -> {
             current.pollExternalWrites();
-            return new SnapshotInspection(backend, current.getSchema(), schema, drift);
+            return new JdbcComparisonSnapshot(backend, current.getSchema(), schema, drift);
         });
-        inspections.removeIf(SnapshotInspection::isClosed);
-        inspections.add(inspection);
-        return inspection;
+        comparisons.removeIf(JdbcComparisonSnapshot::isClosed);
+        comparisons.add(snapshot);
+        return snapshot;
     }
 
     @Override
@@ -187,7 +187,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
 
     @Override
     public void eraseRemovedValues() {
-        inspections.forEach(SnapshotInspection::close);
+        comparisons.forEach(JdbcComparisonSnapshot::close);
         callWriter(current -> {
             current.pollExternalWrites();
             backend.eraseRemovedValues();
@@ -203,14 +203,14 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     @Override
     public void close() {
         closed = true;
-        inspections.forEach(SnapshotInspection::close);
+        comparisons.forEach(JdbcComparisonSnapshot::close);
         closeWriter();
         backend.close();
     }
 
-    /** DDL would wait for the table locks of an inspection, so the next {@link #storeFreshness} makes the attempt instead. */
+    /** DDL would wait for the table locks of a comparison, so the next {@link #storeFreshness} makes the attempt instead. */
     private void convertColumns(DatabaseWriter current) {
-        if (current.isUsable() && inspections.stream().allMatch(SnapshotInspection::isClosed)) {
+        if (current.isUsable() && comparisons.stream().allMatch(JdbcComparisonSnapshot::isClosed)) {
             current.convertColumns();
         }
     }
@@ -225,7 +225,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         } catch (FatalDatabaseException e) {
             fatalFailure = e;
             // A reader that closed after the writer would checkpoint.
-            inspections.forEach(SnapshotInspection::close);
+            comparisons.forEach(JdbcComparisonSnapshot::close);
             throw e;
         } finally {
             backend.recordProgress();

@@ -25,7 +25,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the tables and columns of a schema to those that the office database has. An inspection reports, and a migration
+ * Maps the tables and columns of a schema to those that the office database has. A comparison reports, and a migration
  * stores, the result of the same expressions, so the relay's difference applies to exactly the migrated rows.
  */
 public final class SchemaMapping {
@@ -33,7 +33,7 @@ public final class SchemaMapping {
     static final String NO_VALUE = "NULL";
 
     /**
-     * The expression of values that an inspection cannot compute, such as those that are converted one by one. It equals
+     * The expression of values that a comparison cannot compute, such as those that are converted one by one. It equals
      * no value of the source, so the relay sends every row. Rows that it does not replace keep their converted values.
      */
     static final String UNKNOWN_VALUE = "'{_slicerelay_unknown}'";
@@ -59,7 +59,7 @@ public final class SchemaMapping {
                     && !hasDifference(dialect, table.name(), SqlText.quoteName(other.name()), expression);
         }
 
-        /** Returns the output expression with which an inspection reads this column. */
+        /** Returns the output expression with which a comparison reads this column. */
         public String formatOutput(ValueCodec codec) {
             return expression.equals(UNKNOWN_VALUE) ? expression : codec.formatOutput(column, expression);
         }
@@ -143,7 +143,7 @@ public final class SchemaMapping {
         return mapTable(tableIndex, false);
     }
 
-    /** If {@code isRenumbered}, no new key is assumed to be a copy. The difference from an inspection applies either way. */
+    /** If {@code isRenumbered}, no new key is assumed to be a copy. The difference from a comparison applies either way. */
     @Nullable
     TableMapping mapTable(int tableIndex, boolean isRenumbered) throws SQLException {
         Table table = schema.getTable(tableIndex);

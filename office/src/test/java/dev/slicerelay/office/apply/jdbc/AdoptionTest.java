@@ -22,7 +22,7 @@ class AdoptionTest extends OfficeTestBase {
                     database.applyDelivery(TestSchemas.SHOP, Position.NONE, () -> new Position(7, 1, 0), List.of(), 0);
             office.executeSql("INSERT INTO kind VALUES (1, 'Local', NULL)");
 
-            assertThatThrownBy(() -> database.openInspection(TestSchemas.SHOP))
+            assertThatThrownBy(() -> database.openComparison(TestSchemas.SHOP))
                     .isInstanceOf(ConfigurationException.class)
                     .hasMessageContainingAll(": kind;", "--adopt");
             assertThatThrownBy(delivery::run).isInstanceOf(ConfigurationException.class);

@@ -31,8 +31,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Times one office database without a relay: a first load, a price list moving in and out, live deliveries, an
- * inspection and refusals. Linux only. Arguments: the target database, and optionally {@code refusals} or, for SQLite, {@code trigger}.
+ * Times one office database without a relay: a first load, a price list moving in and out, live deliveries, a
+ * comparison and refusals. Linux only. Arguments: the target database, and optionally {@code refusals} or, for SQLite, {@code trigger}.
  */
 final class ApplyBenchmark {
     private static final Schema SCHEMA = TestSchemas.parseSchema(
@@ -118,9 +118,9 @@ final class ApplyBenchmark {
         }
         measureLiveDeliveries();
         measureStep("inspect", () -> {
-            try (OfficeDatabase.Inspection inspection = database.openInspection(SCHEMA)) {
+            try (OfficeDatabase.ComparisonSnapshot snapshot = database.openComparison(SCHEMA)) {
                 IntStream.range(0, SCHEMA.tables().size())
-                        .forEach(table -> inspection.scanTable(table, row -> rowCount++));
+                        .forEach(table -> snapshot.scanTable(table, row -> rowCount++));
             }
         });
         addChunks(PRICE, Operation.DELETE, IntStream.range(0, MOVED_PRICE_COUNT));

@@ -30,7 +30,7 @@ abstract class OfficeTestBase {
         office.close();
     }
 
-    /** Inspects the office, after which it uses its bulk path again in spite of earlier local writes. */
+    /** Scans the office for a comparison, after which it uses its bulk path again in spite of earlier local writes. */
     void auditOffice() {
         office.computeDifference(List.of());
     }

@@ -127,7 +127,7 @@ final class TestOffice implements AutoCloseable {
         return encodeGroups(groups);
     }
 
-    /** Delivers the difference between the office's inventory and {@code rows}, and returns its row count. */
+    /** Delivers the difference between the office's rows and {@code rows}, and returns its row count. */
     int reconcileRows(String... rows) {
         List<Message.Chunk> difference = computeDifference(List.of(rows));
         deliverChunks(difference);
@@ -139,11 +139,11 @@ final class TestOffice implements AutoCloseable {
 
     List<Message.Chunk> computeDifference(Collection<String> rows) {
         Map<ChunkGroup, List<byte[]>> groups = new HashMap<>();
-        try (OfficeDatabase.Inspection inspection = database.openInspection(schema)) {
+        try (OfficeDatabase.ComparisonSnapshot snapshot = database.openComparison(schema)) {
             for (int index : BoundTable.listIndexes(schema.tables())) {
                 Table table = schema.getTable(index);
                 Map<ByteBuffer, Long> hashes = new HashMap<>();
-                inspection.scanTable(
+                snapshot.scanTable(
                         index,
                         row -> assertThat(
                                         hashes.put(ByteBuffer.wrap(RowWriter.encodeKey(table, row)), row.computeHash()))

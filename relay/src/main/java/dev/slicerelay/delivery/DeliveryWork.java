@@ -10,14 +10,14 @@ import java.util.function.Supplier;
  * The unfinished work for one office. It is handed between the link's thread, workers and successive sessions as the
  * result of a future, so it has one owner at any time.
  */
-sealed interface Work extends AutoCloseable {
+sealed interface DeliveryWork extends AutoCloseable {
     /** Returns a completed future without work. */
-    static CompletableFuture<Work> createNone() {
+    static CompletableFuture<DeliveryWork> createNone() {
         return CompletableFuture.completedFuture(new None());
     }
 
     /** Hands this work to {@code task} on {@code worker}, and closes it if the task fails. */
-    default CompletableFuture<Work> continueOn(Executor worker, Supplier<Work> task) {
+    default CompletableFuture<DeliveryWork> continueOn(Executor worker, Supplier<DeliveryWork> task) {
         return CompletableFuture.supplyAsync(task, worker).whenComplete((_, failure) -> {
             if (failure != null) {
                 close();
@@ -26,7 +26,7 @@ sealed interface Work extends AutoCloseable {
     }
 
     /** Returns what a later connection can resume of this work, and releases the rest. */
-    default Work retainResumablePart() {
+    default DeliveryWork retainResumablePart() {
         return this;
     }
 
@@ -34,13 +34,13 @@ sealed interface Work extends AutoCloseable {
     void close();
 
     /** Nothing is in progress. */
-    record None() implements Work {
+    record None() implements DeliveryWork {
         @Override
         public void close() {}
     }
 
     /** The office must answer the reconciliation's query. */
-    record Comparing(Reconciliation reconciliation) implements Work {
+    record Comparing(Reconciliation reconciliation) implements DeliveryWork {
         @Override
         public void close() {
             reconciliation.close();
@@ -48,13 +48,13 @@ sealed interface Work extends AutoCloseable {
     }
 
     /** A transfer is under way, with {@code chunks} encoded and not yet sent. */
-    record Sending(Transfer transfer, List<Message.Chunk> chunks) implements Work {
+    record Sending(Transfer transfer, List<Message.Chunk> chunks) implements DeliveryWork {
         Sending(Transfer transfer) {
             this(transfer, List.of());
         }
 
         @Override
-        public Work retainResumablePart() {
+        public DeliveryWork retainResumablePart() {
             if (transfer.getId() == Transfer.INLINE_ID) {
                 close();
                 return new None();

@@ -19,14 +19,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@code -Dmirror.seeds=N} runs more seeds, and {@code -Dmirror.firstSeed=S} starts at another. */
-class MirrorPropertyTest {
+/** {@code -DsliceStore.seeds=N} runs more seeds, and {@code -DsliceStore.firstSeed=S} starts at another. */
+class SliceStorePropertyTest {
     @TempDir
     Path directory;
 
     static LongStream getSeeds() {
-        long firstSeed = Long.getLong("mirror.firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("mirror.seeds", 150));
+        long firstSeed = Long.getLong("sliceStore.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("sliceStore.seeds", 150));
     }
 
     @ParameterizedTest
@@ -57,12 +57,14 @@ class MirrorPropertyTest {
                 isLarge ? 100 : random.nextInt(2, 10),
                 isLarge ? 120 : random.nextInt(2, 25),
                 random.nextInt(4) > 0);
-        try (Mirror mirror = Mirror.create(directory, definition)) {
-            database.loadInto(mirror);
-            assertThat(mirror.commitBatch(RandomConditions.createPosition(1)).size())
+        try (SliceStore sliceStore = SliceStore.create(directory, definition)) {
+            database.loadInto(sliceStore);
+            assertThat(sliceStore
+                            .commitBatch(RandomConditions.createPosition(1))
+                            .size())
                     .isZero();
-            runBatches(random, database, mirror, 10);
-            mirror.startCheckpoint().join();
+            runBatches(random, database, sliceStore, 10);
+            sliceStore.startCheckpoint().join();
         }
         Map<RowKey, byte[]> savedRows;
         Position savedPosition;
@@ -73,24 +75,24 @@ class MirrorPropertyTest {
                 0,
                 true,
                 definition.rules().reversed());
-        try (Mirror mirror = Mirror.open(directory, reordered).orElseThrow()) {
-            runBatches(random, database, mirror, 15);
+        try (SliceStore sliceStore = SliceStore.open(directory, reordered).orElseThrow()) {
+            runBatches(random, database, sliceStore, 15);
             savedRows = database.copyRows();
-            CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
-            runBatches(random, database, mirror, 5);
+            CompletableFuture<Position> checkpoint = sliceStore.startCheckpoint();
+            runBatches(random, database, sliceStore, 5);
             savedPosition = checkpoint.join();
         }
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            assertThat(mirror.getPosition()).isEqualTo(savedPosition);
-            MirrorChecker checker = new MirrorChecker(mirror, savedRows);
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            assertThat(sliceStore.getPosition()).isEqualTo(savedPosition);
+            SliceStoreChecker checker = new SliceStoreChecker(sliceStore, savedRows);
             IntStream.range(0, definition.schema().tables().size())
-                    .forEach(table -> recopyTable(random, database, mirror, table));
-            checker.checkCommit(commitNext(mirror), database.copyRows());
+                    .forEach(table -> recopyTable(random, database, sliceStore, table));
+            checker.checkCommit(commitNext(sliceStore), database.copyRows());
         }
     }
 
-    private static void runBatches(Random random, RandomDatabase database, Mirror mirror, int batchCount) {
-        MirrorChecker checker = new MirrorChecker(mirror, database.copyRows());
+    private static void runBatches(Random random, RandomDatabase database, SliceStore sliceStore, int batchCount) {
+        SliceStoreChecker checker = new SliceStoreChecker(sliceStore, database.copyRows());
         long releasedHorizon = 0;
         for (int batch = 0; batch < batchCount; batch++) {
             Map<RowKey, byte[]> oldRows = database.copyRows();
@@ -100,35 +102,36 @@ class MirrorPropertyTest {
             long salt = random.nextLong();
             writes.sort(Comparator.comparingLong(
                     write -> Hashing.addLong(salt, write.key().hashCode())));
-            writes.forEach(write -> write.applyTo(mirror));
+            writes.forEach(write -> write.applyTo(sliceStore));
             if (random.nextInt(8) == 0) {
                 writes.forEach(
-                        write -> new RandomDatabase.Write(write.key(), oldRows.get(write.key())).applyTo(mirror));
-                checker.checkCommit(commitNext(mirror), oldRows);
-                writes.forEach(write -> write.applyTo(mirror));
+                        write -> new RandomDatabase.Write(write.key(), oldRows.get(write.key())).applyTo(sliceStore));
+                checker.checkCommit(commitNext(sliceStore), oldRows);
+                writes.forEach(write -> write.applyTo(sliceStore));
             } else if (random.nextInt(8) == 0) {
-                writes.forEach(write -> write.applyTo(mirror));
+                writes.forEach(write -> write.applyTo(sliceStore));
                 recopyTable(
                         random,
                         database,
-                        mirror,
-                        random.nextInt(mirror.getDefinition().schema().tables().size()));
+                        sliceStore,
+                        random.nextInt(
+                                sliceStore.getDefinition().schema().tables().size()));
             }
-            checker.checkCommit(commitNext(mirror), database.copyRows());
-            releasedHorizon = Math.max(releasedHorizon, mirror.getPosition().horizon() - random.nextInt(6));
+            checker.checkCommit(commitNext(sliceStore), database.copyRows());
+            releasedHorizon = Math.max(releasedHorizon, sliceStore.getPosition().horizon() - random.nextInt(6));
             checker.releaseHorizons(releasedHorizon);
         }
     }
 
-    private static void recopyTable(Random random, RandomDatabase database, Mirror mirror, int table) {
+    private static void recopyTable(Random random, RandomDatabase database, SliceStore sliceStore, int table) {
         List<byte[]> images = new ArrayList<>(database.getImages(table));
         Collections.shuffle(images, random);
-        mirror.replaceTable(table);
-        images.forEach(image -> mirror.upsertRow(table, image));
+        sliceStore.replaceTable(table);
+        images.forEach(image -> sliceStore.upsertRow(table, image));
     }
 
-    static ChangeSet commitNext(Mirror mirror) {
-        return mirror.commitBatch(
-                RandomConditions.createPosition(mirror.getPosition().horizon() + 1));
+    static ChangeSet commitNext(SliceStore sliceStore) {
+        return sliceStore.commitBatch(
+                RandomConditions.createPosition(sliceStore.getPosition().horizon() + 1));
     }
 }

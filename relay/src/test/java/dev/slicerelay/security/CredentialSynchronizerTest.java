@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Relays that have seen different changes, and a source that has lost them. Every read is a restart of a relay. */
-class CredentialMirrorTest {
+class CredentialSynchronizerTest {
     private static final List<String> TABLES = List.of("credential", "tls_identity", "security", "revocation");
 
     private final Database database = PostgresServer.getShared().createDatabase();
@@ -152,14 +152,14 @@ class CredentialMirrorTest {
     }
 
     /** Returns the relay's view after it has written what it must, which takes one attempt. */
-    private CredentialMirror.View runRelay(String name) throws SQLException {
+    private CredentialSynchronizer.View runRelay(String name) throws SQLException {
         try (Connection connection = source.getConnection()) {
             CredentialFiles files = new CredentialFiles(FileTrees.createDirectory(directory.resolve(name)));
-            CredentialMirror mirror = new CredentialMirror(files, connection);
-            mirror.writeChanges(connection);
-            mirror.readChanges(connection);
-            assertThat(mirror.writeChanges(connection)).isFalse();
-            return mirror.getView();
+            CredentialSynchronizer synchronizer = new CredentialSynchronizer(files, connection);
+            synchronizer.writeChanges(connection);
+            synchronizer.readChanges(connection);
+            assertThat(synchronizer.writeChanges(connection)).isFalse();
+            return synchronizer.getView();
         }
     }
 

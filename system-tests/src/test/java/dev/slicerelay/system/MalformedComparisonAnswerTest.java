@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Endpoint;
 import dev.slicerelay.protocol.FrameSocket;
-import dev.slicerelay.protocol.InventoryQuery;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.TlsClient;
@@ -22,8 +22,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Seeded random answers to inventory queries, which are the only row data that a relay decodes from an office. */
-class MalformedInventoryTest {
+/** Seeded random answers to comparison queries, which are the only row data that a relay decodes from an office. */
+class MalformedComparisonAnswerTest {
     private static final int TIMEOUT_MILLIS = 60_000;
     private static final OfficeReport EMPTY_REPORT = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
@@ -59,8 +59,8 @@ class MalformedInventoryTest {
     private static String answerQueries(FrameSocket socket, Random random) throws IOException {
         while (true) {
             switch (socket.readMessage(TIMEOUT_MILLIS)) {
-                case Message.InventoryRequest(long inspectionId, InventoryQuery query) ->
-                    socket.writeMessage(new Message.InventoryPage(inspectionId, generateAnswer(query, random), true));
+                case Message.ComparisonRequest(long comparisonId, ComparisonQuery query) ->
+                    socket.writeMessage(new Message.ComparisonPage(comparisonId, generateAnswer(query, random), true));
                 case Message.Rejection rejection -> {
                     return rejection.reason().name();
                 }
@@ -73,10 +73,10 @@ class MalformedInventoryTest {
     }
 
     /** Returns an answer with random digests and keys, sometimes with one changed byte. */
-    private static byte[] generateAnswer(InventoryQuery query, Random random) {
+    private static byte[] generateAnswer(ComparisonQuery query, Random random) {
         ByteWriter output = new ByteWriter();
-        for (InventoryQuery.Scope scope : query.scopes()) {
-            if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
+        for (ComparisonQuery.Scope scope : query.scopes()) {
+            if (scope.splitBits() == ComparisonQuery.LIST_KEYS) {
                 RowWriter key = new RowWriter(1);
                 key.addLong(random.nextLong() >> random.nextInt(Long.SIZE));
                 output.writeBytes(key.finishRow());

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static dev.slicerelay.closure.SyntheticFinvale.encodeKey;
 import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
 import static java.util.Objects.requireNonNull;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs of a change of the definition, and the cases that {@code DefinitionChangePropertyTest} does not generate. */
-class MirrorPreparationTest {
+class SliceStorePreparationTest {
     private static final Definition FINVALE = SyntheticFinvale.createDefinition();
     private static final int OFFICE = 0;
     private static final int PARENT = 1;
@@ -50,31 +50,31 @@ class MirrorPreparationTest {
         LongAdder customerTests = new LongAdder();
         LongAdder priceTests = new LongAdder();
         Definition base = addFilter(FINVALE, Entity.CUSTOMER, -1, customerTests);
-        try (Mirror mirror = Mirror.create(directory, base)) {
-            data.loadInto(mirror);
-            commitNext(mirror);
+        try (SliceStore sliceStore = SliceStore.create(directory, base)) {
+            data.loadInto(sliceStore);
+            commitNext(sliceStore);
             List<TableSize> sizes = Stream.of(Entity.values())
                     .map(entity -> new TableSize(data.getRowCount(entity), 0))
                     .toList();
-            assertThat((double) new MemoryEstimator(base, sizes).estimateBytes() / mirror.getMemoryBytes())
+            assertThat((double) new MemoryEstimator(base, sizes).estimateBytes() / sliceStore.getMemoryBytes())
                     .isBetween(0.6, 1.1);
             customerTests.reset();
 
             List<Long> memoryBytes = new ArrayList<>();
             for (int excludedId = 1; excludedId <= 8; excludedId++) {
                 Definition next = addFilter(base, Entity.PRICE, excludedId, priceTests);
-                assertThat(mirror.prepareDefinition(next).isEmpty()).isTrue();
-                while (mirror.advancePreparation(lock, 100_000) < 1) {
+                assertThat(sliceStore.prepareDefinition(next).isEmpty()).isTrue();
+                while (sliceStore.advancePreparation(lock, 100_000) < 1) {
                     assertThat(priceTests.sumThenReset()).isLessThan(data.getRowCount(Entity.PRICE) / 4);
-                    assertThat(commitNext(mirror).size()).isZero();
+                    assertThat(commitNext(sliceStore).size()).isZero();
                 }
-                mirror.changeDefinition(next);
-                assertThat(commitNext(mirror).size())
+                sliceStore.changeDefinition(next);
+                assertThat(commitNext(sliceStore).size())
                         .as("two prices, and at most their parents")
                         .isBetween(1, 20);
                 assertThat(priceTests.sum() + customerTests.sum()).isZero();
-                runIdleBatches(mirror);
-                memoryBytes.add(mirror.getMemoryBytes());
+                runIdleBatches(sliceStore);
+                memoryBytes.add(sliceStore.getMemoryBytes());
             }
             assertThat(memoryBytes.getLast() - memoryBytes.get(2))
                     .isLessThan(Integer.BYTES * data.getRowCount(Entity.PRICE));
@@ -97,30 +97,31 @@ class MirrorPreparationTest {
     @ParameterizedTest
     @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false"})
     void keyThatBecomesUniqueInActivatingBatchFindsSurvivingRow(int survivingId, boolean childFollowsParent) {
-        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
-            IntStream.rangeClosed(1, 3).forEach(id -> mirror.upsertRow(PARENT, encodeRow(id, 7, id)));
-            commitNext(mirror);
+        try (SliceStore sliceStore = createSliceStore(createDefinition(1, 3, List.of()))) {
+            IntStream.rangeClosed(1, 3).forEach(id -> sliceStore.upsertRow(PARENT, encodeRow(id, 7, id)));
+            commitNext(sliceStore);
             Definition linked = createDefinition(2, 3, List.of(createForeignKey(VERSION_COLUMN)));
             List<Rule> rules = new ArrayList<>(linked.rules().subList(0, childFollowsParent ? 2 : 1));
             rules.add(new Rule(CHILD, new Rule.OfficeColumn(VERSION_COLUMN), null, 3));
             Definition next = new Definition(2, linked.schema(), OFFICE, true, rules);
-            mirror.prepareDefinition(next);
-            assertThat(mirror.advancePreparation(lock)).isEqualTo(1.0);
-            mirror.upsertRow(CHILD, encodeRow(1, 3, 7));
-            commitNext(mirror);
+            sliceStore.prepareDefinition(next);
+            assertThat(sliceStore.advancePreparation(lock)).isEqualTo(1.0);
+            sliceStore.upsertRow(CHILD, encodeRow(1, 3, 7));
+            commitNext(sliceStore);
 
-            mirror.changeDefinition(next);
+            sliceStore.changeDefinition(next);
             IntStream.rangeClosed(1, 3)
                     .filter(id -> id != survivingId)
-                    .forEach(id -> mirror.deleteRow(PARENT, encodeKey(id)));
-            commitNext(mirror);
+                    .forEach(id -> sliceStore.deleteRow(PARENT, encodeKey(id)));
+            commitNext(sliceStore);
 
             int set = childFollowsParent
-                    ? mirror.getSet(CHILD, mirror.findRow(CHILD, encodeKey(1)))
-                    : mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(survivingId)));
+                    ? sliceStore.getSet(CHILD, sliceStore.findRow(CHILD, encodeKey(1)))
+                    : sliceStore.getSet(PARENT, sliceStore.findRow(PARENT, encodeKey(survivingId)));
             assertThat(IntStream.rangeClosed(1, 3)
-                            .filter(id ->
-                                    mirror.getSets().containsOffice(set, mirror.findOfficeSlot(Integer.toString(id)))))
+                            .filter(id -> sliceStore
+                                    .getSets()
+                                    .containsOffice(set, sliceStore.findOfficeSlot(Integer.toString(id)))))
                     .containsOnly(survivingId, 3);
         }
     }
@@ -129,64 +130,64 @@ class MirrorPreparationTest {
     @ValueSource(ints = {0, 1, 2, 3, 4})
     void parentThatIsDeletedDuringPreparationPassesItsChildrenToNoOtherRow(int stepCount) {
         Definition base = createDefinition(1, 3, List.of());
-        try (Mirror mirror = createMirror(base)) {
-            mirror.upsertRow(PARENT, encodeRow(7, 0, 1));
-            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
-            commitNext(mirror);
+        try (SliceStore sliceStore = createSliceStore(base)) {
+            sliceStore.upsertRow(PARENT, encodeRow(7, 0, 1));
+            sliceStore.upsertRow(CHILD, encodeRow(1, 0, 7));
+            commitNext(sliceStore);
             Schema schema = new Schema(1, base.schema().tables(), List.of(createForeignKey(KEY_COLUMN)));
             Definition next =
                     new Definition(2, schema, OFFICE, true, List.of(new Rule(CHILD, new Rule.AllOffices(), null, 1)));
-            mirror.prepareDefinition(next);
-            IntStream.range(0, stepCount).forEach(_ -> mirror.advancePreparation(lock, 1));
+            sliceStore.prepareDefinition(next);
+            IntStream.range(0, stepCount).forEach(_ -> sliceStore.advancePreparation(lock, 1));
 
-            mirror.deleteRow(PARENT, encodeKey(7));
-            commitNext(mirror);
-            runIdleBatches(mirror);
-            mirror.changeDefinition(next);
-            mirror.upsertRow(PARENT, encodeRow(8, 0, 1));
-            commitNext(mirror);
+            sliceStore.deleteRow(PARENT, encodeKey(7));
+            commitNext(sliceStore);
+            runIdleBatches(sliceStore);
+            sliceStore.changeDefinition(next);
+            sliceStore.upsertRow(PARENT, encodeRow(8, 0, 1));
+            commitNext(sliceStore);
 
-            assertThat(mirror.getSet(PARENT, mirror.findRow(PARENT, encodeKey(8))))
+            assertThat(sliceStore.getSet(PARENT, sliceStore.findRow(PARENT, encodeKey(8))))
                     .isEqualTo(OfficeSets.EMPTY);
         }
     }
 
     @Test
     void droppedForeignKeyFreesKeysOfMissingParents() {
-        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of(createForeignKey(KEY_COLUMN))))) {
-            mirror.upsertRow(CHILD, encodeRow(1, 0, 7));
-            commitNext(mirror);
-            runIdleBatches(mirror);
-            assertThat(mirror.findRow(PARENT, encodeKey(7))).isNotNegative();
+        try (SliceStore sliceStore = createSliceStore(createDefinition(1, 3, List.of(createForeignKey(KEY_COLUMN))))) {
+            sliceStore.upsertRow(CHILD, encodeRow(1, 0, 7));
+            commitNext(sliceStore);
+            runIdleBatches(sliceStore);
+            assertThat(sliceStore.findRow(PARENT, encodeKey(7))).isNotNegative();
 
-            mirror.changeDefinition(createDefinition(2, 3, List.of()));
-            commitNext(mirror);
-            runIdleBatches(mirror);
+            sliceStore.changeDefinition(createDefinition(2, 3, List.of()));
+            commitNext(sliceStore);
+            runIdleBatches(sliceStore);
 
-            assertThat(mirror.findRow(PARENT, encodeKey(7))).isEqualTo(Slices.NOT_FOUND);
+            assertThat(sliceStore.findRow(PARENT, encodeKey(7))).isEqualTo(Slices.NOT_FOUND);
         }
     }
 
     @Test
     void droppedTableFreesItsImagesAndMemoryAfterRestart() {
         Definition next = createDefinition(2, 2, List.of());
-        try (Mirror mirror = createMirror(createDefinition(1, 3, List.of()))) {
-            IntStream.range(0, 50_000).forEach(id -> mirror.upsertRow(CHILD, encodeRow(id, 0, 0)));
-            commitNext(mirror);
-            mirror.changeDefinition(next);
-            commitNext(mirror);
-            mirror.releaseHorizons(0, 0);
-            mirror.startCheckpoint().join();
+        try (SliceStore sliceStore = createSliceStore(createDefinition(1, 3, List.of()))) {
+            IntStream.range(0, 50_000).forEach(id -> sliceStore.upsertRow(CHILD, encodeRow(id, 0, 0)));
+            commitNext(sliceStore);
+            sliceStore.changeDefinition(next);
+            commitNext(sliceStore);
+            sliceStore.releaseHorizons(0, 0);
+            sliceStore.startCheckpoint().join();
         }
         long imageBytes = computeImageBytes();
-        try (Mirror mirror = Mirror.open(directory, next).orElseThrow()) {
-            long memoryBytes = mirror.getMemoryBytes();
-            runIdleBatches(mirror);
-            mirror.startCheckpoint().join();
-            runIdleBatches(mirror);
+        try (SliceStore sliceStore = SliceStore.open(directory, next).orElseThrow()) {
+            long memoryBytes = sliceStore.getMemoryBytes();
+            runIdleBatches(sliceStore);
+            sliceStore.startCheckpoint().join();
+            runIdleBatches(sliceStore);
 
             assertThat(computeImageBytes()).isLessThan(imageBytes / 10);
-            assertThat(mirror.getMemoryBytes()).isLessThan(memoryBytes / 2);
+            assertThat(sliceStore.getMemoryBytes()).isLessThan(memoryBytes / 2);
         }
     }
 
@@ -196,11 +197,11 @@ class MirrorPreparationTest {
                 .sum();
     }
 
-    private Mirror createMirror(Definition definition) {
-        Mirror mirror = Mirror.create(directory, definition);
-        IntStream.rangeClosed(1, 3).forEach(id -> mirror.loadRows(OFFICE, List.of(encodeRow(id, 0))));
-        commitNext(mirror);
-        return mirror;
+    private SliceStore createSliceStore(Definition definition) {
+        SliceStore sliceStore = SliceStore.create(directory, definition);
+        IntStream.rangeClosed(1, 3).forEach(id -> sliceStore.loadRows(OFFICE, List.of(encodeRow(id, 0))));
+        commitNext(sliceStore);
+        return sliceStore;
     }
 
     private static ForeignKey createForeignKey(int parentColumn) {
@@ -219,11 +220,11 @@ class MirrorPreparationTest {
         return new Definition(id, new Schema(1, tables, keys), OFFICE, true, rules.subList(0, 1 + keys.size()));
     }
 
-    private static void runIdleBatches(Mirror mirror) {
+    private static void runIdleBatches(SliceStore sliceStore) {
         for (int batch = 0; batch < 100; batch++) {
-            mirror.releaseHorizons(
-                    mirror.getPosition().horizon(), mirror.getPosition().horizon());
-            commitNext(mirror);
+            sliceStore.releaseHorizons(
+                    sliceStore.getPosition().horizon(), sliceStore.getPosition().horizon());
+            commitNext(sliceStore);
         }
     }
 }

@@ -32,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Owns the memory and the files of one store, and decides when each part may be reclaimed. */
-public final class Storage implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+public final class StoreResources implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreResources.class);
     private static final int MIN_RECLAIMED_IDS = 4096;
 
     private final Path directory;
@@ -52,7 +52,7 @@ public final class Storage implements AutoCloseable {
     private long newlyRetiredIdCount;
 
     /** Creates an empty store without touching {@code directory}. {@link #initialize} or {@link #restore} follows. */
-    public Storage(Path directory) {
+    public StoreResources(Path directory) {
         this.directory = directory;
         log = new ImageLog(directory);
         compactor = new LogCompactor(log, regions::findIndex);

@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class InspectionTest extends OfficeTestBase {
+class ComparisonSnapshotTest extends OfficeTestBase {
     @Test
     void readsTheSnapshotOfItsOpeningOnAnotherThread() {
         office.deliverChanges("+kind|1|Old|null");
         List<String> names = new ArrayList<>();
-        try (OfficeDatabase.Inspection inspection = office.getDatabase().openInspection(TestSchemas.SHOP)) {
+        try (OfficeDatabase.ComparisonSnapshot snapshot = office.getDatabase().openComparison(TestSchemas.SHOP)) {
             office.deliverChanges("~kind|1|New|null");
-            CompletableFuture.runAsync(() -> inspection.scanTable(0, row -> names.add(row.getString(1))))
+            CompletableFuture.runAsync(() -> snapshot.scanTable(0, row -> names.add(row.getString(1))))
                     .join();
         }
 

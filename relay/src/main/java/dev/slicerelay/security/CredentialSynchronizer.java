@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * Keeps what a relay knows of the credentials current and durable, and writes to the source what that has lost: revocations
  * at once, and everything else after {@code accept-history}. One thread refreshes it, and any may call {@link #getView}.
  */
-final class CredentialMirror {
-    private static final Logger LOG = LoggerFactory.getLogger(CredentialMirror.class);
+final class CredentialSynchronizer {
+    private static final Logger LOG = LoggerFactory.getLogger(CredentialSynchronizer.class);
 
     private final CredentialFiles files;
     private Credentials stored;
@@ -35,7 +35,7 @@ final class CredentialMirror {
             boolean aheadOfSource,
             boolean restorePending) {}
 
-    CredentialMirror(CredentialFiles files, Connection connection) throws SQLException {
+    CredentialSynchronizer(CredentialFiles files, Connection connection) throws SQLException {
         this.files = files;
         stored = CredentialTables.runInSnapshot(connection, () -> CredentialTables.readCredentials(connection));
         view = new View(

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Answers the {@link InventoryQuery queries} of one inspection. Offices and the source are both compared through this one
+ * Answers the {@link ComparisonQuery queries} of one comparison. Offices and the source are both compared through this one
  * computation. Not thread-safe.
  *
  * <p>The answer is a byte stream, cut into pages. A digest scope contributes a row count and a sum of row hashes for each
@@ -26,7 +26,7 @@ import java.util.Map;
  *
  * <p>A scan for a query that expects differences caches each row's bucket, hash and key, so the table is not read again.
  */
-public final class InventoryScanner implements AutoCloseable {
+public final class ComparisonScanner implements AutoCloseable {
     private static final int PAGE_BYTES = 32 * 1024;
     private static final byte[] NO_KEY = new byte[0];
 
@@ -42,14 +42,14 @@ public final class InventoryScanner implements AutoCloseable {
         void accept(byte[] data, boolean last);
     }
 
-    /** Receives a row's bucket at {@link InventoryQuery#MAX_DEPTH}, its hash and its key. */
+    /** Receives a row's bucket at {@link ComparisonQuery#MAX_DEPTH}, its hash and its key. */
     @FunctionalInterface
     private interface EntryConsumer {
         void accept(int bucket, long rowHash, byte[] key);
     }
 
     /** Takes ownership of {@code cache}. */
-    public InventoryScanner(Schema schema, RowSource rows, SpillBuffer cache) {
+    public ComparisonScanner(Schema schema, RowSource rows, SpillBuffer cache) {
         this.schema = schema;
         this.rows = rows;
         this.cache = cache;
@@ -78,13 +78,13 @@ public final class InventoryScanner implements AutoCloseable {
         return hashes;
     }
 
-    public void answerQuery(InventoryQuery query, PageConsumer pages) {
+    public void answerQuery(ComparisonQuery query, PageConsumer pages) {
         output.clear();
-        for (InventoryQuery.Scope scope : query.scopes()) {
+        for (ComparisonQuery.Scope scope : query.scopes()) {
             if (query.expectsDifferences()) {
                 cachedBlocksByTable.computeIfAbsent(scope.table(), this::cacheTable);
             }
-            if (scope.splitBits() == InventoryQuery.LIST_KEYS) {
+            if (scope.splitBits() == ComparisonQuery.LIST_KEYS) {
                 writeKeys(scope, pages);
             } else {
                 writeDigests(scope, pages);
@@ -94,7 +94,7 @@ public final class InventoryScanner implements AutoCloseable {
     }
 
     /** Returns the concatenated pages of the answer to {@code query}. */
-    public byte[] computeAnswer(InventoryQuery query) {
+    public byte[] computeAnswer(ComparisonQuery query) {
         ByteWriter answer = new ByteWriter();
         answerQuery(query, (page, _) -> answer.writeRaw(page, 0, page.length));
         return answer.toByteArray();
@@ -105,10 +105,10 @@ public final class InventoryScanner implements AutoCloseable {
         cache.close();
     }
 
-    private void writeKeys(InventoryQuery.Scope scope, PageConsumer pages) {
+    private void writeKeys(ComparisonQuery.Scope scope, PageConsumer pages) {
         BitSet buckets = new BitSet();
         Arrays.stream(scope.buckets()).forEach(buckets::set);
-        int shift = InventoryQuery.MAX_DEPTH - scope.depth();
+        int shift = ComparisonQuery.MAX_DEPTH - scope.depth();
         scanEntries(scope.table(), true, (bucket, rowHash, key) -> {
             if (buckets.get(bucket >>> shift)) {
                 output.writeBytes(key);
@@ -119,9 +119,9 @@ public final class InventoryScanner implements AutoCloseable {
         output.writeVarint(0);
     }
 
-    private void writeDigests(InventoryQuery.Scope scope, PageConsumer pages) {
+    private void writeDigests(ComparisonQuery.Scope scope, PageConsumer pages) {
         int splitBits = scope.splitBits();
-        int shift = InventoryQuery.MAX_DEPTH - scope.depth() - splitBits;
+        int shift = ComparisonQuery.MAX_DEPTH - scope.depth() - splitBits;
         int[] counts = new int[scope.buckets().length << splitBits];
         long[] sums = new long[counts.length];
         scanEntries(scope.table(), false, (bucket, rowHash, _) -> {
@@ -174,7 +174,7 @@ public final class InventoryScanner implements AutoCloseable {
         rows.scanTable(
                 tableIndex,
                 row -> consumer.accept(
-                        computeBucket(table, row, InventoryQuery.MAX_DEPTH),
+                        computeBucket(table, row, ComparisonQuery.MAX_DEPTH),
                         row.computeHash(),
                         needsKeys ? RowWriter.encodeKey(table, row) : NO_KEY));
     }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param scopes answered in order
  * @param expectsDifferences whether later queries about the same tables are likely, so that caching their hashes saves time
  */
-public record InventoryQuery(List<Scope> scopes, boolean expectsDifferences) {
+public record ComparisonQuery(List<Scope> scopes, boolean expectsDifferences) {
     /** The {@link Scope#splitBits} value that asks for each row's key and hash. */
     public static final int LIST_KEYS = -1;
 
@@ -32,7 +32,7 @@ public record InventoryQuery(List<Scope> scopes, boolean expectsDifferences) {
                     || depth + splitBits > MAX_DEPTH
                     || ((long) buckets.length << Math.max(0, splitBits)) > MAX_DIGEST_COUNT
                     || Arrays.stream(buckets).anyMatch(bucket -> bucket >>> depth != 0)) {
-                throw new MalformedDataException("inventory scope is out of range: depth " + depth + ", "
+                throw new MalformedDataException("comparison scope is out of range: depth " + depth + ", "
                         + buckets.length + " buckets, splitBits " + splitBits);
             }
         }

@@ -1,31 +1,31 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.model.Schema;
-import dev.slicerelay.protocol.InventoryQuery;
+import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * An office connection that only answers inventory queries. It sends no row and no key, so it needs neither a ledger nor a
+ * An office connection that only answers comparison queries. It sends no row and no key, so it needs neither a ledger nor a
  * common history. One thread other than the link's calls the methods that {@link Link.Listener} does not declare.
  */
-public final class InspectionSession implements Link.Listener, AutoCloseable {
+public final class ComparisonSession implements Link.Listener, AutoCloseable {
     private static final long ANSWER_TIMEOUT_MINUTES = 15;
 
     private final Link link;
     private final Message.Hello hello;
-    private final Inspection inspection;
+    private final ComparisonExchange exchange;
 
     // Owned by the link's thread.
     private CompletableFuture<byte[]> answer = new CompletableFuture<>();
     private boolean closed;
 
-    InspectionSession(Link link, Message.Hello hello, long inspectionId) {
+    ComparisonSession(Link link, Message.Hello hello, long comparisonId) {
         this.link = link;
         this.hello = hello;
-        inspection = new Inspection(link, inspectionId);
+        exchange = new ComparisonExchange(link, comparisonId);
     }
 
     /** Makes the office project its rows on {@code schema}. Only a delivery would migrate it. */
@@ -39,14 +39,14 @@ public final class InspectionSession implements Link.Listener, AutoCloseable {
     }
 
     /** Blocks until the office has answered, and throws {@link IllegalStateException} if it does not. */
-    public byte[] requestAnswer(InventoryQuery query) {
+    public byte[] requestAnswer(ComparisonQuery query) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         link.execute(() -> {
             answer = result;
             if (closed) {
                 onClosed();
             } else {
-                inspection.sendQuery(query);
+                exchange.sendQuery(query);
             }
         });
         try {
@@ -59,15 +59,15 @@ public final class InspectionSession implements Link.Listener, AutoCloseable {
     @Override
     public void close() {
         link.execute(() -> {
-            inspection.sendEnd();
-            link.send(new Message.Rejection(Message.Rejection.Reason.UNAVAILABLE, "the inspection has ended"));
+            exchange.sendEnd();
+            link.send(new Message.Rejection(Message.Rejection.Reason.UNAVAILABLE, "the comparison has ended"));
             link.close();
         });
     }
 
     @Override
     public void onMessage(Message message) {
-        byte[] complete = message instanceof Message.InventoryPage page ? inspection.addPage(page) : null;
+        byte[] complete = message instanceof Message.ComparisonPage page ? exchange.addPage(page) : null;
         if (complete != null) {
             answer.complete(complete);
         }

@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A damaged directory gives an exact checkpoint, no checkpoint or an exception, and never a wrong row. */
-class MirrorDamageTest {
+class SliceStoreDamageTest {
     private final Random random = new Random(7);
     private final Definition definition = RandomDefinitions.createDefinition(random);
     private final RandomDatabase database = new RandomDatabase(random, definition, 8, 30, true);
@@ -45,14 +45,14 @@ class MirrorDamageTest {
     private final Path directory;
 
     /** Writes three checkpoints, and keeps a copy of the files after each. */
-    MirrorDamageTest(@TempDir Path parent) throws IOException {
+    SliceStoreDamageTest(@TempDir Path parent) throws IOException {
         directory = parent.resolve("store");
-        try (Mirror mirror = Mirror.create(directory, definition)) {
-            database.loadInto(mirror);
-            commitNext(mirror);
+        try (SliceStore sliceStore = SliceStore.create(directory, definition)) {
+            database.loadInto(sliceStore);
+            commitNext(sliceStore);
             for (int round = 0; round < 3; round++) {
-                runTransaction(mirror);
-                checkpointedRows.put(mirror.startCheckpoint().join(), database.copyRows());
+                runTransaction(sliceStore);
+                checkpointedRows.put(sliceStore.startCheckpoint().join(), database.copyRows());
                 backups.add(new TreeMap<>());
                 for (Path file : listFiles()) {
                     backups.getLast().put(file, Files.readAllBytes(file));
@@ -67,12 +67,12 @@ class MirrorDamageTest {
         for (int attempt = 0; attempt < 300; attempt++) {
             restoreFiles();
             damageFile(RandomDefinitions.chooseElement(random, listFiles()));
-            try (Mirror mirror = Mirror.open(directory, definition).orElse(null)) {
-                if (mirror != null) {
-                    Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(mirror.getPosition()));
-                    new MirrorChecker(mirror, rows).checkCommit(commitNext(mirror), rows);
+            try (SliceStore sliceStore = SliceStore.open(directory, definition).orElse(null)) {
+                if (sliceStore != null) {
+                    Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(sliceStore.getPosition()));
+                    new SliceStoreChecker(sliceStore, rows).checkCommit(commitNext(sliceStore), rows);
                 }
-                outcomes.add(mirror == null ? "refused" : "exact");
+                outcomes.add(sliceStore == null ? "refused" : "exact");
             } catch (MalformedDataException e) {
                 outcomes.add("failed read");
             }
@@ -92,13 +92,13 @@ class MirrorDamageTest {
             loseWrites.run();
             disk.recordSync(path);
         });
-        try (Mirror mirror = Mirror.create(store, definition)) {
-            database.loadInto(mirror);
-            commitNext(mirror);
+        try (SliceStore sliceStore = SliceStore.create(store, definition)) {
+            database.loadInto(sliceStore);
+            commitNext(sliceStore);
             for (int round = 0; round < 4; round++) {
-                runTransaction(mirror);
-                checkpointedRows.put(mirror.getPosition(), database.copyRows());
-                completed.set(mirror.startCheckpoint().join());
+                runTransaction(sliceStore);
+                checkpointedRows.put(sliceStore.getPosition(), database.copyRows());
+                completed.set(sliceStore.startCheckpoint().join());
                 loseWrites.run();
             }
         } finally {
@@ -106,10 +106,10 @@ class MirrorDamageTest {
         }
         images.values().removeIf(Position.NONE::equals);
         images.forEach((image, position) -> {
-            try (Mirror mirror = Mirror.open(image, definition).orElseThrow()) {
-                assertThat(mirror.getPosition().horizon()).isGreaterThanOrEqualTo(position.horizon());
-                Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(mirror.getPosition()));
-                new MirrorChecker(mirror, rows).checkCommit(commitNext(mirror), rows);
+            try (SliceStore sliceStore = SliceStore.open(image, definition).orElseThrow()) {
+                assertThat(sliceStore.getPosition().horizon()).isGreaterThanOrEqualTo(position.horizon());
+                Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(sliceStore.getPosition()));
+                new SliceStoreChecker(sliceStore, rows).checkCommit(commitNext(sliceStore), rows);
             }
         });
     }
@@ -134,81 +134,85 @@ class MirrorDamageTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damageThatAReaderFindsStopsTheWriter(boolean isTruncation) throws IOException {
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             RowKey key = database.copyRows().keySet().iterator().next();
-            long address = mirror.getAddress(key.table(), mirror.findRow(key.table(), key.getKey()));
+            long address = sliceStore.getAddress(key.table(), sliceStore.findRow(key.table(), key.getKey()));
             Path file = directory.resolve("images-1");
             Files.write(file, new byte[isTruncation ? 0 : (int) Files.size(file)]);
-            assertThatThrownBy(() -> mirror.getImages().readImage(address)).isInstanceOf(MalformedDataException.class);
-            assertThatThrownBy(() -> mirror.releaseHorizons(0, 0)).isInstanceOf(MalformedDataException.class);
-            assertThatThrownBy(() -> commitNext(mirror)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> sliceStore.getImages().readImage(address))
+                    .isInstanceOf(MalformedDataException.class);
+            assertThatThrownBy(() -> sliceStore.releaseHorizons(0, 0)).isInstanceOf(MalformedDataException.class);
+            assertThatThrownBy(() -> commitNext(sliceStore)).isInstanceOf(IllegalStateException.class);
         }
     }
 
     @Test
     void failedCheckpointKeepsThePreviousOneAndLosesNoPage() throws IOException {
         Path temporaryManifest = directory.resolve("checkpoint.tmp");
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            runTransaction(mirror);
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            runTransaction(sliceStore);
             Files.createDirectory(temporaryManifest);
-            assertThatThrownBy(() -> mirror.startCheckpoint().join()).hasCauseInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> sliceStore.startCheckpoint().join())
+                    .hasCauseInstanceOf(UncheckedIOException.class);
             assertThat(directory.resolve("checkpoint"))
                     .hasBinaryContent(backups.getLast().get(directory.resolve("checkpoint")));
             Files.delete(temporaryManifest);
             long pageFileBytes = Files.size(directory.resolve("pages"));
-            mirror.startCheckpoint().join();
+            sliceStore.startCheckpoint().join();
             assertThat(directory.resolve("pages"))
                     .as("the retry needs no more disk space")
                     .hasSize(pageFileBytes);
         }
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            new MirrorChecker(mirror, database.copyRows()).checkCommit(runTransaction(mirror), database.copyRows());
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            new SliceStoreChecker(sliceStore, database.copyRows())
+                    .checkCommit(runTransaction(sliceStore), database.copyRows());
         }
     }
 
     @Test
     void failedImageWriteStopsTheWriterAndKeepsTheCheckpoint() throws IOException {
         Map<RowKey, byte[]> savedRows = database.copyRows();
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             Files.createDirectory(directory.resolve("images-3"));
-            assertThatThrownBy(() -> runTransaction(mirror)).isInstanceOf(UncheckedIOException.class);
-            assertThatThrownBy(() -> mirror.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
-            assertThatThrownBy(() -> mirror.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> runTransaction(sliceStore)).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> sliceStore.getRowLimit(0)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> sliceStore.startCheckpoint().join()).isInstanceOf(IllegalStateException.class);
         }
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            new MirrorChecker(mirror, savedRows).checkCommit(commitNext(mirror), savedRows);
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            new SliceStoreChecker(sliceStore, savedRows).checkCommit(commitNext(sliceStore), savedRows);
         }
     }
 
     @Test
     void cancelledCheckpointLeavesAValidOne() {
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            runTransaction(mirror);
-            checkpointedRows.put(mirror.getPosition(), database.copyRows());
-            CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
-            mirror.close();
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            runTransaction(sliceStore);
+            checkpointedRows.put(sliceStore.getPosition(), database.copyRows());
+            CompletableFuture<Position> checkpoint = sliceStore.startCheckpoint();
+            sliceStore.close();
             assertThat(checkpoint).isDone();
         }
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
-            Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(mirror.getPosition()));
-            new MirrorChecker(mirror, rows).checkCommit(commitNext(mirror), rows);
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
+            Map<RowKey, byte[]> rows = requireNonNull(checkpointedRows.get(sliceStore.getPosition()));
+            new SliceStoreChecker(sliceStore, rows).checkCommit(commitNext(sliceStore), rows);
         }
     }
 
     @Test
     void wipedDirectoryStopsTheWriter() throws IOException {
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             for (Path file : listFiles()) {
                 Files.delete(file);
             }
-            assertThatThrownBy(() -> mirror.startCheckpoint().join()).hasCauseInstanceOf(MalformedDataException.class);
-            assertThatThrownBy(() -> mirror.releaseHorizons(0, 0)).isInstanceOf(MalformedDataException.class);
+            assertThatThrownBy(() -> sliceStore.startCheckpoint().join())
+                    .hasCauseInstanceOf(MalformedDataException.class);
+            assertThatThrownBy(() -> sliceStore.releaseHorizons(0, 0)).isInstanceOf(MalformedDataException.class);
         }
     }
 
     @Test
     void checkpointOfAnotherDefinitionIsIgnored() {
-        assertThat(Mirror.open(directory, RandomDefinitions.createDefinition(random)))
+        assertThat(SliceStore.open(directory, RandomDefinitions.createDefinition(random)))
                 .isEmpty();
     }
 
@@ -218,7 +222,7 @@ class MirrorDamageTest {
         manifest.writeVarint(99);
         manifest.writeFixedLong(Hashing.hashBytes(manifest.toByteArray()));
         Files.write(directory.resolve("checkpoint"), manifest.toByteArray());
-        assertThatThrownBy(() -> Mirror.open(directory, definition))
+        assertThatThrownBy(() -> SliceStore.open(directory, definition))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("format version 99");
     }
@@ -226,13 +230,13 @@ class MirrorDamageTest {
     @Test
     void createReplacesOnlyTheStore() throws IOException {
         Path unrelated = Files.writeString(directory.resolve("images-of-the-operator"), "text");
-        Mirror.create(directory, definition).close();
+        SliceStore.create(directory, definition).close();
         assertThat(listFiles()).containsExactly(unrelated);
     }
 
-    private ChangeSet runTransaction(Mirror mirror) {
-        database.runTransaction(30).forEach(write -> write.applyTo(mirror));
-        return commitNext(mirror);
+    private ChangeSet runTransaction(SliceStore sliceStore) {
+        database.runTransaction(30).forEach(write -> write.applyTo(sliceStore));
+        return commitNext(sliceStore);
     }
 
     private void restoreFiles() throws IOException {

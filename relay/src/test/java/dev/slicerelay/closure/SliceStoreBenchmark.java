@@ -23,21 +23,21 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures a mirror of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. It builds the store unless the directory exists. */
-public final class MirrorBenchmark {
+/** Measures a store of {@link SyntheticFinvale} rows. Arguments: a directory, the row count and the office count. It builds the store unless the directory exists. */
+public final class SliceStoreBenchmark {
     private static final int BATCH_SIZE = 2000;
 
     private final SyntheticFinvale data;
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final SplittableRandom random = new SplittableRandom(1);
     private final MixedWorkload workload;
     private @Nullable Ledger ledger;
     private long version;
 
-    private MirrorBenchmark(SyntheticFinvale data, Mirror mirror) {
+    private SliceStoreBenchmark(SyntheticFinvale data, SliceStore sliceStore) {
         this.data = data;
-        this.mirror = mirror;
-        workload = new MixedWorkload(data, mirror, random);
+        this.sliceStore = sliceStore;
+        workload = new MixedWorkload(data, sliceStore, random);
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -45,32 +45,32 @@ public final class MirrorBenchmark {
         SyntheticFinvale data = new SyntheticFinvale(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
         Definition definition = SyntheticFinvale.createDefinition();
         if (!Files.exists(directory)) {
-            try (Mirror mirror = Mirror.create(directory, definition)) {
-                new MirrorBenchmark(data, mirror).measureBuild();
+            try (SliceStore sliceStore = SliceStore.create(directory, definition)) {
+                new SliceStoreBenchmark(data, sliceStore).measureBuild();
             }
         }
         long startNanos = System.nanoTime();
-        try (Mirror mirror = Mirror.open(directory, definition).orElseThrow()) {
+        try (SliceStore sliceStore = SliceStore.open(directory, definition).orElseThrow()) {
             System.out.printf(Locale.ROOT, "open: %.3f s%n", (System.nanoTime() - startNanos) / 1e9);
-            new MirrorBenchmark(data, mirror).measureChanges(directory.resolve("ledger"));
+            new SliceStoreBenchmark(data, sliceStore).measureChanges(directory.resolve("ledger"));
         }
     }
 
     private void measureBuild() {
         measurePhase("generate and load", () -> {
-            data.loadInto(mirror);
-            return mirror.getRowCount();
+            data.loadInto(sliceStore);
+            return sliceStore.getRowCount();
         });
-        measurePhase("bulk closure", () -> commitBatch() + mirror.getRowCount());
+        measurePhase("bulk closure", () -> commitBatch() + sliceStore.getRowCount());
         printMemory();
         measureCheckpoint();
     }
 
     private void measureChanges(Path ledgerDirectory) throws IOException {
         ledger = new Ledger(
-                mirror,
-                mirror.getStoreId(),
-                mirror.getPosition(),
+                sliceStore,
+                sliceStore.getStoreId(),
+                sliceStore.getPosition(),
                 new ReentrantLock(),
                 ledgerDirectory,
                 new LedgerOptions(
@@ -89,10 +89,10 @@ public final class MirrorBenchmark {
             measurePhase("mixed changes", () -> runBatches(250, workload::writeChange));
         }
         for (int list = 0; list < SyntheticFinvale.LARGE_LISTS; list++) {
-            data.moveList(mirror, list, true);
+            data.moveList(sliceStore, list, true);
             measurePhase("move list " + list, this::commitBatch);
             measurePhase("log of move " + list, this::awaitLog);
-            data.moveList(mirror, list, false);
+            data.moveList(sliceStore, list, false);
             commitBatch();
             awaitLog();
         }
@@ -107,7 +107,7 @@ public final class MirrorBenchmark {
     /** Commits small batches during a checkpoint, and prints the longest time for which the writer was busy. */
     private void measureCheckpoint() {
         long startNanos = System.nanoTime();
-        CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
+        CompletableFuture<Position> checkpoint = sliceStore.startCheckpoint();
         long startedNanos = System.nanoTime();
         long maxBatchNanos = 0;
         while (!checkpoint.isDone()) {
@@ -138,7 +138,7 @@ public final class MirrorBenchmark {
         for (int count = 0; count < 10_000; count++) {
             long id = random.nextLong(data.getRowCount(Entity.CUSTOMER));
             long office = random.nextLong(data.getRowCount(Entity.BRANCH));
-            mirror.upsertRow(Entity.CUSTOMER.ordinal(), SyntheticFinvale.encodeRow(id, ++version, office));
+            sliceStore.upsertRow(Entity.CUSTOMER.ordinal(), SyntheticFinvale.encodeRow(id, ++version, office));
         }
         return commitBatch();
     }
@@ -151,10 +151,10 @@ public final class MirrorBenchmark {
 
     private long commitBatch() {
         ChangeSet changes =
-                mirror.commitBatch(new Position(1, mirror.getPosition().horizon() + 1, 0));
+                sliceStore.commitBatch(new Position(1, sliceStore.getPosition().horizon() + 1, 0));
         if (ledger != null) {
-            ledger.appendBatch(mirror.getPosition(), changes, () -> {});
-            ledger.releaseHorizons(mirror::releaseHorizons);
+            ledger.appendBatch(sliceStore.getPosition(), changes, () -> {});
+            ledger.releaseHorizons(sliceStore::releaseHorizons);
         }
         return changes.size();
     }
@@ -163,8 +163,8 @@ public final class MirrorBenchmark {
         System.out.printf(
                 Locale.ROOT,
                 "memory: %d MiB, %.1f bytes per row%n",
-                mirror.getMemoryBytes() >> 20,
-                (double) mirror.getMemoryBytes() / mirror.getRowCount());
+                sliceStore.getMemoryBytes() >> 20,
+                (double) sliceStore.getMemoryBytes() / sliceStore.getRowCount());
     }
 
     private static void measurePhase(String name, LongSupplier phase) {

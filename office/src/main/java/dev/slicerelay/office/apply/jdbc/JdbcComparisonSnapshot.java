@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An office's inventory, read in one snapshot on its own connection. */
-final class SnapshotInspection implements OfficeDatabase.Inspection {
-    private static final Logger LOG = LoggerFactory.getLogger(SnapshotInspection.class);
+/** An office's rows, read in one snapshot on its own connection. */
+final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot {
+    private static final Logger LOG = LoggerFactory.getLogger(JdbcComparisonSnapshot.class);
 
     private final Dialect reader;
     private final @Nullable Schema stored;
@@ -50,7 +50,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
     private boolean orphanFree;
 
     /** Takes the snapshot. No delivery may commit during the call. */
-    SnapshotInspection(Backend backend, @Nullable Schema stored, Schema schema, DriftMonitor drift)
+    JdbcComparisonSnapshot(Backend backend, @Nullable Schema stored, Schema schema, DriftMonitor drift)
             throws SQLException {
         this.schema = schema;
         this.drift = drift;
@@ -73,7 +73,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
             reader.close();
             throw e;
         }
-        mark = drift.startInspection();
+        mark = drift.startComparison();
     }
 
     boolean isClosed() {
@@ -100,7 +100,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
                 scannedTables.set(table);
                 storedRowCount += rowCount;
                 if (isComplete()) {
-                    drift.completeInspection(mark, storedRowCount, orphanFree);
+                    drift.completeComparison(mark, storedRowCount, orphanFree);
                 }
             }
         } catch (SQLException e) {
@@ -167,7 +167,7 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
 
     private void requireOpen() {
         if (closed.get()) {
-            throw new OfficeDatabaseException("the inspection is closed");
+            throw new OfficeDatabaseException("the comparison is closed");
         }
     }
 
@@ -179,12 +179,12 @@ final class SnapshotInspection implements OfficeDatabase.Inspection {
         }
         synchronized (this) {
             if (!isComplete()) {
-                drift.abandonInspection();
+                drift.abandonComparison();
             }
             try {
                 reader.close();
             } catch (SQLException e) {
-                LOG.warn("Cannot close the connection of an inspection: {}", reader.describeError(e));
+                LOG.warn("Cannot close the connection of a comparison: {}", reader.describeError(e));
             }
         }
     }

@@ -4,43 +4,43 @@ import dev.slicerelay.io.SpillBuffer;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
-import dev.slicerelay.protocol.InventoryQuery;
-import dev.slicerelay.protocol.InventoryScanner;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonScanner;
 import dev.slicerelay.protocol.Message;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** One inspection: a read snapshot whose queries run on an executor while deliveries continue. */
-final class Inspector {
-    private final long inspectionId;
-    private final InventoryScanner scanner;
-    private final OfficeDatabase.Inspection snapshot;
+/** One comparison: a read snapshot whose queries run on an executor while deliveries continue. */
+final class ComparisonResponder {
+    private final long comparisonId;
+    private final ComparisonScanner scanner;
+    private final OfficeDatabase.ComparisonSnapshot snapshot;
     private final Executor executor;
     private final RelayLink link;
 
     private volatile boolean cancelled;
 
-    Inspector(
-            long inspectionId,
+    ComparisonResponder(
+            long comparisonId,
             Schema schema,
             OfficeDatabase database,
             SpillBuffer cache,
             Executor executor,
             RelayLink link) {
-        this.inspectionId = inspectionId;
-        this.scanner = new InventoryScanner(schema, this::scanTable, cache);
-        this.snapshot = database.openInspection(schema);
+        this.comparisonId = comparisonId;
+        this.scanner = new ComparisonScanner(schema, this::scanTable, cache);
+        this.snapshot = database.openComparison(schema);
         this.executor = executor;
         this.link = link;
     }
 
-    long getInspectionId() {
-        return inspectionId;
+    long getComparisonId() {
+        return comparisonId;
     }
 
     /** Queues a query. If it fails, the executor calls {@code failureHandler} and closes the link. */
-    void submitQuery(InventoryQuery query, Consumer<Throwable> failureHandler) {
+    void submitQuery(ComparisonQuery query, Consumer<Throwable> failureHandler) {
         executor.execute(() -> {
             try {
                 scanner.answerQuery(query, this::sendPage);
@@ -72,7 +72,7 @@ final class Inspector {
     private void sendPage(byte[] data, boolean last) {
         link.awaitWritable();
         checkNotCancelled();
-        link.send(new Message.InventoryPage(inspectionId, data, last));
+        link.send(new Message.ComparisonPage(comparisonId, data, last));
     }
 
     private void checkNotCancelled() {

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
-/** Checks each commit of a mirror against {@link ReferenceEvaluator}, and that unreleased change sets stay valid. */
-final class MirrorChecker {
+/** Checks each commit of a store against {@link ReferenceEvaluator}, and that unreleased change sets stay valid. */
+final class SliceStoreChecker {
     private record RowState(String image, BitSet slots) {}
 
     private record Change(int row, RowState oldState, RowState newState) {}
@@ -26,14 +26,14 @@ final class MirrorChecker {
 
     private static final RowState ABSENT_STATE = new RowState("", new BitSet());
 
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
     private final Deque<Batch> unreleasedBatches = new ArrayDeque<>();
     private final Map<RowKey, Long> createdHorizons = new HashMap<>();
     private Map<RowKey, RowState> states = Map.of();
     private BitSet officeSlots = new BitSet();
 
-    MirrorChecker(Mirror mirror, Map<RowKey, byte[]> rows) {
-        this.mirror = mirror;
+    SliceStoreChecker(SliceStore sliceStore, Map<RowKey, byte[]> rows) {
+        this.sliceStore = sliceStore;
         checkRows(rows);
     }
 
@@ -43,12 +43,12 @@ final class MirrorChecker {
         checkRows(rows);
         toggledSlots.xor(officeSlots);
         assertThat(changeSet.getToggledSlots()).isEqualTo(toggledSlots.stream().toArray());
-        long horizon = mirror.getPosition().horizon();
+        long horizon = sliceStore.getPosition().horizon();
         Map<RowKey, Change> expected = new HashMap<>();
         for (RowKey key : Stream.concat(oldStates.keySet().stream(), states.keySet().stream())
                 .toList()) {
             Change change = new Change(
-                    mirror.findRow(key.table(), key.getKey()),
+                    sliceStore.findRow(key.table(), key.getKey()),
                     oldStates.getOrDefault(key, ABSENT_STATE),
                     states.getOrDefault(key, ABSENT_STATE));
             if (!change.oldState().equals(change.newState())) {
@@ -75,7 +75,7 @@ final class MirrorChecker {
 
     /** A change set omits the slots that are not allocated yet. */
     private Change removeUnallocatedSlots(Change change) {
-        int limit = mirror.getSlotLimit();
+        int limit = sliceStore.getSlotLimit();
         return new Change(
                 change.row(),
                 new RowState(
@@ -90,56 +90,58 @@ final class MirrorChecker {
             Batch batch = unreleasedBatches.removeFirst();
             assertThat(decodeChanges(batch.changeSet())).isEqualTo(batch.changes());
             batch.changes()
-                    .forEach((key, change) -> assertThat(mirror.findRow(key.table(), key.getKey()))
+                    .forEach((key, change) -> assertThat(sliceStore.findRow(key.table(), key.getKey()))
                             .isEqualTo(change.row()));
         }
-        mirror.releaseHorizons(horizon, horizon);
+        sliceStore.releaseHorizons(horizon, horizon);
     }
 
     private void checkVersion(RowKey key, Change change, long horizon) {
-        long address = mirror.getAddress(key.table(), change.row());
+        long address = sliceStore.getAddress(key.table(), change.row());
         if (address == ABSENT
                 || change.oldState().image().equals(change.newState().image())) {
             return;
         }
-        assertThat(mirror.getImages().getChangedHorizon(address)).isEqualTo(horizon);
-        assertThat(mirror.getImages().getCreatedHorizon(address) == horizon)
+        assertThat(sliceStore.getImages().getChangedHorizon(address)).isEqualTo(horizon);
+        assertThat(sliceStore.getImages().getCreatedHorizon(address) == horizon)
                 .isEqualTo(change.oldState().equals(ABSENT_STATE));
         change.newState().slots().stream().limit(1).forEach(slot -> {
             List<Integer> scanned = new ArrayList<>();
-            mirror.scanRows(
+            sliceStore.scanRows(
                     key.table(), change.row(), change.row() + 1, slot, horizon - 1, (row, _) -> scanned.add(row));
             assertThat(scanned).containsExactly(change.row());
         });
     }
 
     private void checkRows(Map<RowKey, byte[]> rows) {
-        assertThat(mirror.getRowCount()).isEqualTo(rows.size());
+        assertThat(sliceStore.getRowCount()).isEqualTo(rows.size());
         states = new HashMap<>();
         createdHorizons.keySet().retainAll(rows.keySet());
         Map<Long, RowKey> keysByAddress = new HashMap<>();
         rows.forEach((key, image) -> {
-            int row = mirror.findRow(key.table(), key.getKey());
-            long address = mirror.getAddress(key.table(), row);
-            long createdHorizon = mirror.getImages().getCreatedHorizon(address);
-            assertThat(mirror.getImages().readImage(address)).isEqualTo(image);
+            int row = sliceStore.findRow(key.table(), key.getKey());
+            long address = sliceStore.getAddress(key.table(), row);
+            long createdHorizon = sliceStore.getImages().getCreatedHorizon(address);
+            assertThat(sliceStore.getImages().readImage(address)).isEqualTo(image);
             assertThat(createdHorizon).isEqualTo(createdHorizons.computeIfAbsent(key, _ -> createdHorizon));
-            states.put(key, readState(address, mirror.getSet(key.table(), row)));
+            states.put(key, readState(address, sliceStore.getSet(key.table(), row)));
             keysByAddress.put(address, key);
         });
         officeSlots = new BitSet();
         new ReferenceEvaluator(
-                        mirror.getDefinition(), rows, mirror.getPosition().createdMicros())
+                        sliceStore.getDefinition(),
+                        rows,
+                        sliceStore.getPosition().createdMicros())
                 .computeSlices()
                 .forEach((officeId, expected) -> {
-                    int slot = mirror.findOfficeSlot(officeId);
+                    int slot = sliceStore.findOfficeSlot(officeId);
                     officeSlots.set(slot);
                     rows.keySet().stream()
-                            .skip(mirror.getPosition().horizon() * (slot + 1) % rows.size())
+                            .skip(sliceStore.getPosition().horizon() * (slot + 1) % rows.size())
                             .limit(2)
                             .forEach(key -> {
                                 RowExplanation explanation =
-                                        mirror.explainRow(slot, key.table(), key.getKey(), new ReentrantLock());
+                                        sliceStore.explainRow(slot, key.table(), key.getKey(), new ReentrantLock());
                                 assertThat(explanation.inSlice()).isEqualTo(expected.contains(key));
                                 assertThat(explanation.lines().getLast())
                                         .containsPattern(
@@ -147,12 +149,12 @@ final class MirrorChecker {
                             });
                     Set<RowKey> scanned = new HashSet<>();
                     for (int table = 0;
-                            table < mirror.getDefinition().schema().tables().size();
+                            table < sliceStore.getDefinition().schema().tables().size();
                             table++) {
-                        mirror.scanRows(
+                        sliceStore.scanRows(
                                 table,
                                 0,
-                                mirror.getRowLimit(table),
+                                sliceStore.getRowLimit(table),
                                 slot,
                                 -1,
                                 (_, address) -> scanned.add(keysByAddress.get(address)));
@@ -179,10 +181,10 @@ final class MirrorChecker {
             assertThat(oldAddress == newAddress)
                     .isEqualTo(
                             change.oldState().image().equals(change.newState().image()));
-            byte[] image = mirror.getImages().readImage(newAddress == ABSENT ? oldAddress : newAddress);
-            decoded.put(RowKey.fromImage(mirror.getDefinition().schema(), changes.getTable(entry), image), change);
+            byte[] image = sliceStore.getImages().readImage(newAddress == ABSENT ? oldAddress : newAddress);
+            decoded.put(RowKey.fromImage(sliceStore.getDefinition().schema(), changes.getTable(entry), image), change);
         }
-        for (int slot = 0; slot < mirror.getSlotLimit(); slot++) {
+        for (int slot = 0; slot < sliceStore.getSlotLimit(); slot++) {
             int office = slot;
             assertThat(changes.countEntries(slot))
                     .isEqualTo(decoded.values().stream()
@@ -202,7 +204,7 @@ final class MirrorChecker {
 
     private RowState readState(long address, int set) {
         long[] words = new long[8];
-        mirror.getSets().copyWords(set, words);
+        sliceStore.getSets().copyWords(set, words);
         return readState(address, BitSet.valueOf(words));
     }
 
@@ -210,7 +212,7 @@ final class MirrorChecker {
         return new RowState(
                 address == ABSENT
                         ? ""
-                        : HexFormat.of().formatHex(mirror.getImages().readImage(address)),
+                        : HexFormat.of().formatHex(sliceStore.getImages().readImage(address)),
                 slots);
     }
 }

@@ -8,7 +8,7 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.rules.Definition;
-import dev.slicerelay.store.Storage;
+import dev.slicerelay.store.StoreResources;
 import dev.slicerelay.store.memory.ParallelTasks;
 import dev.slicerelay.store.memory.SpillArray;
 import dev.slicerelay.store.rows.RowImages;
@@ -34,15 +34,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread calls the writer methods, which have the meaning of those of {@code ChangeSink}. The caller excludes the
  * readers of {@link Slices} from the first write of a batch until {@link #commitBatch} returns, for an empty batch too.
- * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. The mirror may keep the arrays
- * that it is given until the commit. After a writer method has thrown, the mirror
+ * {@link #releaseHorizons} and {@link #startCheckpoint} need no exclusion. The store may keep the arrays
+ * that it is given until the commit. After a writer method has thrown, the store
  * refuses everything but {@link #close}.
  *
  * <p>A change of the definition keeps the stored rows and the unaffected parts of the {@link KeyGraph}. {@link
  * #prepareDefinition} and the methods that continue it build the other parts between batches, and need no exclusion. The batch
  * that {@link #changeDefinition} starts builds whatever is still missing, and has the difference between the slices as its changes.
  */
-public final class Mirror implements Slices, AutoCloseable {
+public final class SliceStore implements Slices, AutoCloseable {
     /** In the units of {@link BuildQueue}: up to a few tenths of a second. */
     private static final long PREPARATION_STEP_COST = 1 << 21;
 
@@ -58,7 +58,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     private record SpilledEntries(long horizon, SpillArray entries) {}
 
-    private final Storage storage;
+    private final StoreResources resources;
     private final OfficeDirectory offices;
     private final KeyGraph graph;
     private final Deque<SpilledEntries> spilledChangeSets = new ArrayDeque<>();
@@ -68,24 +68,25 @@ public final class Mirror implements Slices, AutoCloseable {
     private boolean acceptsPendingRows;
     private @Nullable CompletableFuture<Position> checkpoint;
 
-    private Mirror(Storage storage, Definition definition, Function<Table, TableGraph> tableFactory) {
-        this.storage = storage;
-        offices = new OfficeDirectory(definition.getOfficesTable(), storage.getSets());
+    private SliceStore(StoreResources resources, Definition definition, Function<Table, TableGraph> tableFactory) {
+        this.resources = resources;
+        offices = new OfficeDirectory(definition.getOfficesTable(), resources.getSets());
         graph = new KeyGraph(
-                storage,
+                resources,
                 offices,
                 definition,
                 definition.schema().tables().stream().map(tableFactory).toList());
-        writer = new BatchWriter(getTables(), storage.getWorkers());
+        writer = new BatchWriter(getTables(), resources.getWorkers());
     }
 
     /** Replaces the store in {@code directory}, which must not be open, with an empty one that awaits its load. */
-    public static Mirror create(Path directory, Definition definition) {
-        Storage storage = new Storage(directory);
-        storage.initialize();
-        Mirror mirror = new Mirror(storage, definition, table -> TableGraph.createEmpty(table, storage));
-        mirror.graph.activateDefinition(definition);
-        return mirror;
+    public static SliceStore create(Path directory, Definition definition) {
+        StoreResources resources = new StoreResources(directory);
+        resources.initialize();
+        SliceStore sliceStore =
+                new SliceStore(resources, definition, table -> TableGraph.createEmpty(table, resources));
+        sliceStore.graph.activateDefinition(definition);
+        return sliceStore;
     }
 
     /**
@@ -95,37 +96,39 @@ public final class Mirror implements Slices, AutoCloseable {
      *
      * @throws ConfigurationException if the directory has a newer format version
      */
-    public static Optional<Mirror> open(Path directory, Definition definition) throws ConfigurationException {
-        Storage storage = new Storage(directory);
-        Optional<Mirror> mirror = Optional.empty();
+    public static Optional<SliceStore> open(Path directory, Definition definition) throws ConfigurationException {
+        StoreResources resources = new StoreResources(directory);
+        Optional<SliceStore> sliceStore = Optional.empty();
         try {
-            mirror = storage.restore(
-                            saved -> hasSameOffices(SavedDefinition.readDefinition(new ByteReader(saved)), definition))
-                    .flatMap(saved -> restoreMirror(storage, new ByteReader(saved), definition));
-            return mirror;
+            sliceStore = resources
+                    .restore(saved -> hasSameOffices(SavedDefinition.readDefinition(new ByteReader(saved)), definition))
+                    .flatMap(saved -> restoreSliceStore(resources, new ByteReader(saved), definition));
+            return sliceStore;
         } finally {
-            if (mirror.isEmpty()) {
-                storage.close();
+            if (sliceStore.isEmpty()) {
+                resources.close();
             }
         }
     }
 
     /** Returns nothing if the checkpoint lacks a node of its own definition. */
-    private static Optional<Mirror> restoreMirror(Storage storage, ByteReader input, Definition definition) {
+    private static Optional<SliceStore> restoreSliceStore(
+            StoreResources resources, ByteReader input, Definition definition) {
         Definition saved = SavedDefinition.readDefinition(input);
-        Mirror mirror = new Mirror(storage, saved, table -> TableGraph.readState(input, table, storage));
-        mirror.offices.readState(input);
-        storage.getSets().reserveSpareMemory();
-        mirror.state = State.AWAITING_DEFINITION;
+        SliceStore sliceStore =
+                new SliceStore(resources, saved, table -> TableGraph.readState(input, table, resources));
+        sliceStore.offices.readState(input);
+        resources.getSets().reserveSpareMemory();
+        sliceStore.state = State.AWAITING_DEFINITION;
         if (saved.id() == definition.id()) {
-            mirror.graph.activateDefinition(definition);
-            if (!mirror.graph.getBuildQueue().isEmpty()) {
+            sliceStore.graph.activateDefinition(definition);
+            if (!sliceStore.graph.getBuildQueue().isEmpty()) {
                 return Optional.empty();
             }
-            mirror.graph.publishActiveLayers();
-            mirror.state = State.COMMITTED;
+            sliceStore.graph.publishActiveLayers();
+            sliceStore.state = State.COMMITTED;
         }
-        return Optional.of(mirror);
+        return Optional.of(sliceStore);
     }
 
     /** Adds rows with distinct keys before the first commit. Several threads may call it at once. */
@@ -221,7 +224,7 @@ public final class Mirror implements Slices, AutoCloseable {
                     .layoutHistory
                     .recordCreation(getPosition().horizon() + 1);
         }
-        writer = new BatchWriter(getTables(), storage.getWorkers());
+        writer = new BatchWriter(getTables(), resources.getWorkers());
         getTables().stream()
                 .filter(table -> !table.isPublished())
                 .forEach(table ->
@@ -284,7 +287,7 @@ public final class Mirror implements Slices, AutoCloseable {
                 ? finishBatch(position)
                 : ChangeSet.EMPTY;
         // An edge may reference ids that only its unfinished multisets would mark as used.
-        storage.commitBatch(position, graph.getBuildQueue().isEmpty());
+        resources.commitBatch(position, graph.getBuildQueue().isEmpty());
         state = State.COMMITTED;
         return changes;
     }
@@ -297,7 +300,7 @@ public final class Mirror implements Slices, AutoCloseable {
         ParallelTasks.runTasks(
                 getTables().size(), table -> getTables().get(table).rows.finishLoad());
         graph.publishActiveLayers();
-        storage.getSets().reserveSpareMemory();
+        resources.getSets().reserveSpareMemory();
         offices.commitBatch();
     }
 
@@ -309,9 +312,9 @@ public final class Mirror implements Slices, AutoCloseable {
         graph.resolveNewOffices();
         graph.getStages().forEach(Stage::propagateChanges);
         graph.publishActiveLayers();
-        SpillArray entries = storage.createSpillArray();
+        SpillArray entries = resources.createSpillArray();
         try {
-            return new ChangeSetBuilder(getTables(), storage, offices.getSlotLimit(), entries)
+            return new ChangeSetBuilder(getTables(), resources, offices.getSlotLimit(), entries)
                     .buildChangeSet(offices.commitBatch());
         } finally {
             if (entries.isSpilled()) {
@@ -339,7 +342,7 @@ public final class Mirror implements Slices, AutoCloseable {
      */
     public void releaseHorizons(long graphHorizon, long imageHorizon) throws MalformedDataException {
         requireState(state != State.FAILED && state != State.WRITING, "releaseHorizons");
-        runWrite(() -> storage.releaseHorizons(graphHorizon, imageHorizon));
+        runWrite(() -> resources.releaseHorizons(graphHorizon, imageHorizon));
         while (!spilledChangeSets.isEmpty() && spilledChangeSets.getFirst().horizon() < graphHorizon) {
             spilledChangeSets.removeFirst().entries().close();
         }
@@ -357,7 +360,7 @@ public final class Mirror implements Slices, AutoCloseable {
             getTables().forEach(table -> table.writeState(output));
             offices.writeState(output);
             graph.flushAllocators();
-            checkpoint = storage.startCheckpoint(output.toByteArray());
+            checkpoint = resources.startCheckpoint(output.toByteArray());
         }
         return checkpoint.copy();
     }
@@ -379,7 +382,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     /** Returns the position of the last commit, or {@link Position#NONE} during the load. */
     public Position getPosition() {
-        return storage.getPosition();
+        return resources.getPosition();
     }
 
     /** Returns the pending definition, or else the active one. Thread-safe. */
@@ -389,7 +392,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     /** Returns a random number that {@link #create} chose and that checkpoints preserve. */
     public long getStoreId() {
-        return storage.getStoreId();
+        return resources.getStoreId();
     }
 
     /** Returns the number of rows in all tables. It is approximate while the writer is not excluded. */
@@ -401,7 +404,7 @@ public final class Mirror implements Slices, AutoCloseable {
 
     /** Returns the allocated off-heap memory, which excludes the page cache of the image log. Thread-safe. */
     public long getMemoryBytes() {
-        return storage.getAllocatedBytes();
+        return resources.getAllocatedBytes();
     }
 
     @Override
@@ -416,12 +419,12 @@ public final class Mirror implements Slices, AutoCloseable {
 
     @Override
     public RowImages getImages() {
-        return storage.getImages();
+        return resources.getImages();
     }
 
     @Override
     public OfficeSets getSets() {
-        return storage.getSets();
+        return resources.getSets();
     }
 
     @Override
@@ -506,7 +509,7 @@ public final class Mirror implements Slices, AutoCloseable {
     private void requireState(boolean isAllowed, String operation) {
         if (!isAllowed || isClosed.get()) {
             throw new IllegalStateException(
-                    operation + " is not allowed in mirror state " + (isClosed.get() ? "CLOSED" : state));
+                    operation + " is not allowed in store state " + (isClosed.get() ? "CLOSED" : state));
         }
     }
 
@@ -516,7 +519,7 @@ public final class Mirror implements Slices, AutoCloseable {
         if (!isClosed.getAndSet(true)) {
             spilledChangeSets.forEach(spilled -> spilled.entries().close());
             graph.close();
-            storage.close();
+            resources.close();
         }
     }
 }

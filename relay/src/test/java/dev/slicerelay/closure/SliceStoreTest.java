@@ -1,6 +1,6 @@
 package dev.slicerelay.closure;
 
-import static dev.slicerelay.closure.MirrorPropertyTest.commitNext;
+import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static dev.slicerelay.closure.SyntheticFinvale.encodeKey;
 import static dev.slicerelay.closure.SyntheticFinvale.encodeRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,20 +30,20 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class MirrorTest {
+class SliceStoreTest {
     private static final int CUSTOMER = Entity.CUSTOMER.ordinal();
 
     private final Path directory;
-    private final Mirror mirror;
+    private final SliceStore sliceStore;
 
-    MirrorTest(@TempDir Path directory) {
+    SliceStoreTest(@TempDir Path directory) {
         this.directory = directory;
-        mirror = Mirror.create(directory, SyntheticFinvale.createDefinition());
+        sliceStore = SliceStore.create(directory, SyntheticFinvale.createDefinition());
     }
 
     @AfterEach
-    void closeMirror() {
-        mirror.close();
+    void closeSliceStore() {
+        sliceStore.close();
     }
 
     @Test
@@ -57,9 +57,9 @@ class MirrorTest {
         upsertRow(Entity.ASSIGNMENT, 6, 1, 4);
         upsertRow(Entity.CUSTOMER, 7, 0);
         upsertRow(Entity.ADDRESS, 8, 7);
-        commitNext(mirror);
-        int slot = mirror.findOfficeSlot("1");
-        assertThat(mirror.explainRow(slot, Entity.KIND.ordinal(), encodeKey(2), new ReentrantLock()))
+        commitNext(sliceStore);
+        int slot = sliceStore.findOfficeSlot("1");
+        assertThat(sliceStore.explainRow(slot, Entity.KIND.ordinal(), encodeKey(2), new ReentrantLock()))
                 .isEqualTo(
                         new RowExplanation(
                                 true,
@@ -70,14 +70,14 @@ class MirrorTest {
                                         "price (5) is selected by the rule on line 4: it references price_list (4) through price_price_list",
                                         "price_list (4) is selected by the rule on line 3: it is referenced by assignment (6) through assignment_price_list",
                                         "assignment (6) is selected by the rule on line 2: its column branch_id names the office")));
-        assertThat(mirror.explainRow(slot, Entity.ADDRESS.ordinal(), encodeKey(8), new ReentrantLock()))
+        assertThat(sliceStore.explainRow(slot, Entity.ADDRESS.ordinal(), encodeKey(8), new ReentrantLock()))
                 .isEqualTo(new RowExplanation(
                         false,
                         List.of(
                                 "address (8) is not selected by the rule on line 6: its parent customer (7) is not selected",
                                 "customer (7) is not selected by the rule on line 5: its column branch_id is 0",
                                 "no row in the office's slice references address (8)")));
-        assertThat(mirror.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0), new ReentrantLock()))
+        assertThat(sliceStore.explainRow(slot, Entity.FAMILY.ordinal(), encodeKey(0), new ReentrantLock()))
                 .isEqualTo(new RowExplanation(false, List.of("family (0) does not exist at the source")));
     }
 
@@ -86,22 +86,22 @@ class MirrorTest {
     @ValueSource(ints = {0, 2048})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void loadsReferenceToMissingParentThatHasReferences(int productCount) {
-        mirror.loadRows(0, List.of(encodeRow(0, 0)));
-        mirror.loadRows(Entity.KIND.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
-        mirror.loadRows(
+        sliceStore.loadRows(0, List.of(encodeRow(0, 0)));
+        sliceStore.loadRows(Entity.KIND.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
+        sliceStore.loadRows(
                 Entity.PRODUCT.ordinal(),
                 IntStream.range(0, productCount)
                         .mapToObj(id -> encodeRow(id, 0, 0, 0, 0))
                         .toList());
-        mirror.loadRows(Entity.PRICE_LIST.ordinal(), List.of(encodeRow(0, 0, 0)));
-        mirror.loadRows(Entity.PRICE.ordinal(), List.of(encodeRow(0, 0, 0, productCount, 0)));
-        mirror.loadRows(Entity.ASSIGNMENT.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
-        commitNext(mirror);
+        sliceStore.loadRows(Entity.PRICE_LIST.ordinal(), List.of(encodeRow(0, 0, 0)));
+        sliceStore.loadRows(Entity.PRICE.ordinal(), List.of(encodeRow(0, 0, 0, productCount, 0)));
+        sliceStore.loadRows(Entity.ASSIGNMENT.ordinal(), List.of(encodeRow(0, 0, 0, 0)));
+        commitNext(sliceStore);
         assertThat(countRows(Entity.PRICE, 0)).isOne();
         assertThat(countRows(Entity.KIND, 0)).isZero();
 
         upsertRow(Entity.PRODUCT, productCount, 0, 0, 0);
-        commitNext(mirror);
+        commitNext(sliceStore);
         assertThat(countRows(Entity.KIND, 0)).isOne();
     }
 
@@ -114,13 +114,14 @@ class MirrorTest {
         upsertRow(Entity.PRICE_LIST, 0, 0);
         upsertRow(Entity.PRICE, 0, 0, 0, 0);
         upsertRow(Entity.ASSIGNMENT, 0, 0, 0);
-        commitNext(mirror);
+        commitNext(sliceStore);
         assertThat(countRows(Entity.KIND, 0)).isEqualTo(length);
-        assertThat(mirror.explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1), new ReentrantLock())
+        assertThat(sliceStore
+                        .explainRow(0, Entity.KIND.ordinal(), encodeKey(length - 1), new ReentrantLock())
                         .lines())
                 .hasSize(length + 4);
-        mirror.deleteRow(Entity.PRICE.ordinal(), encodeKey(0));
-        commitNext(mirror);
+        sliceStore.deleteRow(Entity.PRICE.ordinal(), encodeKey(0));
+        commitNext(sliceStore);
         assertThat(countRows(Entity.KIND, 0)).isZero();
     }
 
@@ -130,12 +131,12 @@ class MirrorTest {
         int officeCount = 2500;
         loadOffices(officeCount);
         IntStream.range(0, rowCount).forEach(id -> upsertRow(Entity.CUSTOMER, id, id % officeCount));
-        ChangeSet changes = commitNext(mirror);
+        ChangeSet changes = commitNext(sliceStore);
         assertThat(changes.size()).isEqualTo(officeCount + rowCount);
         for (int id = rowCount - 1; id >= 0; id -= 997) {
-            assertThat(mirror.getImages().readImage(changes.getNewAddress(officeCount + id)))
+            assertThat(sliceStore.getImages().readImage(changes.getNewAddress(officeCount + id)))
                     .isEqualTo(encodeRow(id, 0, id % officeCount));
-            int slot = mirror.findOfficeSlot(Integer.toString(id % officeCount));
+            int slot = sliceStore.findOfficeSlot(Integer.toString(id % officeCount));
             assertThat(changes.readSelection(ChangeSet.Side.AFTER, slot, officeCount + id, officeCount + id + 1)
                             .get(0))
                     .isTrue();
@@ -147,12 +148,12 @@ class MirrorTest {
     @Test
     void parallelEvaluationDuringACheckpointEqualsALoad(@TempDir Path otherDirectory) {
         SyntheticFinvale data = new SyntheticFinvale(500_000, 300);
-        data.loadInto(mirror);
-        commitNext(mirror);
-        List<Long> loadedHashes = hashOfficeSets(mirror);
-        CompletableFuture<Position> checkpoint = mirror.startCheckpoint();
+        data.loadInto(sliceStore);
+        commitNext(sliceStore);
+        List<Long> loadedHashes = hashOfficeSets(sliceStore);
+        CompletableFuture<Position> checkpoint = sliceStore.startCheckpoint();
         for (int move = 0; move < 12; move++) {
-            data.moveList(mirror, move % 8, move < 8);
+            data.moveList(sliceStore, move % 8, move < 8);
             commitAndRelease();
             // The rows of these batches gain or lose a single office.
             upsertRow(Entity.ASSIGNMENT, 1_000_000, 250 + move / 2, move % 3);
@@ -163,22 +164,23 @@ class MirrorTest {
             commitAndRelease();
         }
         checkpoint.join();
-        try (Mirror reloaded = Mirror.create(otherDirectory, mirror.getDefinition())) {
+        try (SliceStore reloaded = SliceStore.create(otherDirectory, sliceStore.getDefinition())) {
             for (Entity entity : Entity.values()) {
                 int table = entity.ordinal();
                 reloaded.loadRows(
                         table,
-                        listRows(mirror, table)
-                                .mapToObj(row -> mirror.getImages().readImage(mirror.getAddress(table, row)))
+                        listRows(sliceStore, table)
+                                .mapToObj(row -> sliceStore.getImages().readImage(sliceStore.getAddress(table, row)))
                                 .toList());
             }
             commitNext(reloaded);
-            assertThat(hashOfficeSets(mirror))
+            assertThat(hashOfficeSets(sliceStore))
                     .isEqualTo(hashOfficeSets(reloaded))
                     .isNotEqualTo(loadedHashes);
         }
-        mirror.close();
-        try (Mirror reopened = Mirror.open(directory, mirror.getDefinition()).orElseThrow()) {
+        sliceStore.close();
+        try (SliceStore reopened =
+                SliceStore.open(directory, sliceStore.getDefinition()).orElseThrow()) {
             assertThat(hashOfficeSets(reopened)).isEqualTo(loadedHashes);
             for (boolean isForward : List.of(true, false)) {
                 data.moveList(reopened, 0, isForward);
@@ -188,12 +190,12 @@ class MirrorTest {
         }
     }
 
-    private static IntStream listRows(Mirror source, int table) {
+    private static IntStream listRows(SliceStore source, int table) {
         return IntStream.range(0, source.getRowLimit(table))
                 .filter(row -> source.getAddress(table, row) != RowImages.ABSENT);
     }
 
-    private static List<Long> hashOfficeSets(Mirror source) {
+    private static List<Long> hashOfficeSets(SliceStore source) {
         long[] words = new long[5];
         return IntStream.range(0, Entity.values().length)
                 .mapToObj(table -> listRows(source, table)
@@ -210,7 +212,7 @@ class MirrorTest {
         // About ten pairs of 300,000 keys that exceed 32 bits share their hash.
         loadOffices(1);
         LongStream.range(0, 300_000).forEach(id -> upsertRow(Entity.CUSTOMER, id << 32, 0));
-        commitNext(mirror);
+        commitNext(sliceStore);
         assertThat(countRows(Entity.CUSTOMER, 0)).isEqualTo(300_000);
     }
 
@@ -222,70 +224,71 @@ class MirrorTest {
         writer.addLong(0);
         writer.addString("x".repeat(10 << 20));
         byte[] image = writer.finishRow();
-        mirror.upsertRow(Entity.CURRENCY.ordinal(), image);
-        assertThat(mirror.getImages().readImage(commitNext(mirror).getNewAddress(0)))
+        sliceStore.upsertRow(Entity.CURRENCY.ordinal(), image);
+        assertThat(sliceStore.getImages().readImage(commitNext(sliceStore).getNewAddress(0)))
                 .isEqualTo(image);
     }
 
     @Test
     void memoryAndDiskLevelOffUnderSteadyLoad() throws IOException {
         SyntheticFinvale data = new SyntheticFinvale(20_000, 300);
-        data.loadInto(mirror);
-        commitNext(mirror);
+        data.loadInto(sliceStore);
+        commitNext(sliceStore);
         Random random = new Random(1);
         long[] maxDiskBytes = new long[2];
         long[] memoryBytes = new long[2];
         for (int batch = 0; batch < 1200; batch++) {
-            data.moveList(mirror, batch % 8, batch / 8 % 2 == 0);
+            data.moveList(sliceStore, batch % 8, batch / 8 % 2 == 0);
             for (long id = 1_000_000 + 100L * batch; id < 1_000_100 + 100L * batch; id++) {
                 // Each line references a product that never exists, whose id must be reclaimed too.
                 upsertRow(Entity.ORDER_LINE, id, random.nextLong(data.getRowCount(Entity.SALES_ORDER)), id);
-                mirror.deleteRow(Entity.ORDER_LINE.ordinal(), encodeKey(id - 500));
-                mirror.upsertRow(
+                sliceStore.deleteRow(Entity.ORDER_LINE.ordinal(), encodeKey(id - 500));
+                sliceStore.upsertRow(
                         Entity.PRICE.ordinal(),
                         data.createRow(Entity.PRICE, random.nextLong(data.getRowCount(Entity.PRICE)), id));
             }
             commitAndRelease();
             if (batch % 40 == 0) {
-                mirror.startCheckpoint().join();
+                sliceStore.startCheckpoint().join();
                 try (Stream<Path> files = Files.list(directory)) {
                     long diskBytes =
                             files.mapToLong(file -> file.toFile().length()).sum();
                     maxDiskBytes[batch / 600] = Math.max(maxDiskBytes[batch / 600], diskBytes);
                 }
-                memoryBytes[batch / 600] = mirror.getMemoryBytes();
+                memoryBytes[batch / 600] = sliceStore.getMemoryBytes();
             }
         }
         assertThat(memoryBytes[1]).isLessThan(memoryBytes[0] * 11 / 10);
         assertThat(maxDiskBytes[1]).isLessThan(maxDiskBytes[0] * 12 / 10);
         for (Entity entity : List.of(Entity.PRODUCT, Entity.CUSTOMER, Entity.SHIPMENT)) {
             for (long id = 0; id < data.getRowCount(entity); id++) {
-                long address = mirror.getAddress(entity.ordinal(), mirror.findRow(entity.ordinal(), encodeKey(id)));
-                assertThat(mirror.getImages().readImage(address)).isEqualTo(data.createRow(entity, id, 0));
+                long address =
+                        sliceStore.getAddress(entity.ordinal(), sliceStore.findRow(entity.ordinal(), encodeKey(id)));
+                assertThat(sliceStore.getImages().readImage(address)).isEqualTo(data.createRow(entity, id, 0));
             }
         }
     }
 
     @Test
-    void readerSeesAnOldChangeSetUnchangedUntilTheMirrorCloses() {
+    void readerSeesAnOldChangeSetUnchangedUntilTheSliceStoreCloses() {
         SyntheticFinvale data = new SyntheticFinvale(20_000, 300);
-        data.loadInto(mirror);
-        commitNext(mirror);
-        data.moveList(mirror, 0, true);
-        ChangeSet changes = commitNext(mirror);
+        data.loadInto(sliceStore);
+        commitNext(sliceStore);
+        data.moveList(sliceStore, 0, true);
+        ChangeSet changes = commitNext(sliceStore);
         long expected = hashChanges(changes);
         CompletableFuture<Void> reader = CompletableFuture.runAsync(
                 () -> LongStream.generate(() -> hashChanges(changes))
                         .forEach(hash -> assertThat(hash).isEqualTo(expected)),
                 Thread.ofPlatform()::start);
         for (int batch = 0; batch < 300; batch++) {
-            data.moveList(mirror, batch % 8, batch / 8 % 2 == 1);
-            commitNext(mirror);
-            mirror.releaseHorizons(1, 1);
+            data.moveList(sliceStore, batch % 8, batch / 8 % 2 == 1);
+            commitNext(sliceStore);
+            sliceStore.releaseHorizons(1, 1);
         }
-        mirror.close();
+        sliceStore.close();
         assertThatThrownBy(reader::join).hasCauseInstanceOf(IllegalStateException.class);
-        assertThatThrownBy(() -> mirror.getSet(CUSTOMER, 0)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> sliceStore.getSet(CUSTOMER, 0)).isInstanceOf(IllegalStateException.class);
     }
 
     private long hashChanges(ChangeSet changes) {
@@ -296,7 +299,7 @@ class MirrorTest {
                 long[] words = new long[300];
                 changes.scanMasks(ChangeSet.Side.BEFORE, block, (slot, mask) -> words[slot] = mask);
                 hash += Hashing.addLong(
-                        Hashing.hashBytes(mirror.getImages().readImage(changes.getOldAddress(entry))),
+                        Hashing.hashBytes(sliceStore.getImages().readImage(changes.getOldAddress(entry))),
                         Arrays.hashCode(words));
             }
         }
@@ -304,25 +307,25 @@ class MirrorTest {
     }
 
     private void loadOffices(int officeCount) {
-        mirror.loadRows(
+        sliceStore.loadRows(
                 0,
                 IntStream.range(0, officeCount).mapToObj(id -> encodeRow(id, 0)).toList());
-        commitNext(mirror);
+        commitNext(sliceStore);
     }
 
     private void upsertRow(Entity entity, long id, long... references) {
-        mirror.upsertRow(entity.ordinal(), encodeRow(id, 0, references));
+        sliceStore.upsertRow(entity.ordinal(), encodeRow(id, 0, references));
     }
 
     private void commitAndRelease() {
-        commitNext(mirror);
-        mirror.releaseHorizons(
-                mirror.getPosition().horizon(), mirror.getPosition().horizon());
+        commitNext(sliceStore);
+        sliceStore.releaseHorizons(
+                sliceStore.getPosition().horizon(), sliceStore.getPosition().horizon());
     }
 
     private int countRows(Entity entity, int slot) {
         AtomicInteger rowCount = new AtomicInteger();
-        mirror.scanRows(entity.ordinal(), 0, Integer.MAX_VALUE, slot, -1, (_, _) -> rowCount.incrementAndGet());
+        sliceStore.scanRows(entity.ordinal(), 0, Integer.MAX_VALUE, slot, -1, (_, _) -> rowCount.incrementAndGet());
         return rowCount.get();
     }
 }
