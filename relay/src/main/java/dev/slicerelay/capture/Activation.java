@@ -9,10 +9,10 @@ import java.util.Optional;
  * The source's record of which relays prepare the pending definition, and of the decision to activate it. That decision changes
  * the catalog checksum, so the next horizon comes from {@link CatalogRecorder}, on whichever relay is first.
  */
-final class Activation {
+public final class Activation {
     private Activation() {}
 
-    static FeedSource.Peers reportPreparation(
+    public static FeedSource.Peers reportPreparation(
             Connection connection, String readerName, long definitionId, boolean isPrepared, String progress)
             throws SQLException {
         return Sql.queryOneRow(
@@ -25,11 +25,11 @@ final class Activation {
                 progress);
     }
 
-    static void activateDefinition(Connection connection, long definitionId) throws SQLException {
+    public static void activateDefinition(Connection connection, long definitionId) throws SQLException {
         Sql.executeUpdate(connection, getStatement("activate-definition.sql"), definitionId);
     }
 
-    static void activateUnattendedDefinition(Connection connection, String readerName) throws SQLException {
+    public static void activateUnattendedDefinition(Connection connection, String readerName) throws SQLException {
         activateQueryResult(connection, "find-unattended-definition.sql", readerName);
     }
 

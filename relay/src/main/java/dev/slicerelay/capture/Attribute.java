@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({"number", "columnId", "typeId", "textForm", "expressionId", "version", "missingValue"})
-record Attribute(
+public record Attribute(
         int number,
         int columnId,
         long typeId,
@@ -28,7 +28,7 @@ record Attribute(
      * rewrite, and a new column can be written by a trigger that does not yet fix the settings that its type depends on.
      */
     enum TextForm {
-        /** {@link RecordParser} refuses any such text. */
+        /** {@code RecordParser} refuses any such text. */
         VERIFIABLE,
         /** The text of a new column may be obsolete. That of an existing one is not, because no cast leads back to its type. */
         UNVERIFIABLE,
@@ -39,7 +39,7 @@ record Attribute(
     }
 
     /** Returns whether records since a state with {@code previous}, or without the column, may have undetectably obsolete text. */
-    boolean mayHideObsoleteText(@Nullable Attribute previous) {
+    public boolean mayHideObsoleteText(@Nullable Attribute previous) {
         if (previous != null && previous.textForm == TextForm.WRITER_DEPENDENT) {
             return true;
         }

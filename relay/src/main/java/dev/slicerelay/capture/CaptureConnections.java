@@ -6,14 +6,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /** Opens the dedicated connections of this package. */
-final class CaptureConnections {
+public final class CaptureConnections {
     /** Ends the session of a paused client, which would otherwise keep its locks and its snapshot without limit. */
     private static final String TIMEOUTS =
             "SET tcp_user_timeout = '2min'; SET idle_in_transaction_session_timeout = '10min';";
 
     private CaptureConnections() {}
 
-    static Connection openConnection(Source source, String settings) throws SQLException {
+    public static Connection openConnection(Source source, String settings) throws SQLException {
         Connection connection = source.openConnection();
         try {
             Sql.executeScript(connection, TIMEOUTS + settings);
@@ -25,7 +25,7 @@ final class CaptureConnections {
     }
 
     /** Opens a connection whose next statement begins a repeatable-read transaction. */
-    static Connection openSnapshotConnection(Source source) throws SQLException {
+    public static Connection openSnapshotConnection(Source source) throws SQLException {
         Connection connection = openConnection(source, "SET default_transaction_isolation = 'repeatable read'");
         connection.setAutoCommit(false);
         return connection;

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * the latest state's checksum still matches. So no horizon exists at which the rules are invalid or a trigger is missing,
  * and all relays see each change at the same horizon.
  */
-final class CatalogRecorder {
+public final class CatalogRecorder {
     private static final String APPEND_STATE = Sql.getResource(CatalogRecorder.class, "append-catalog-state.sql");
 
     private CatalogRecorder() {}
 
     /** The definitions of the catalog that has {@code checksum}, whichever relay stores its state. */
-    record CompiledCatalog(long checksum, Definitions definitions) {
-        boolean isCurrent(Connection connection) throws SQLException {
+    public record CompiledCatalog(long checksum, Definitions definitions) {
+        public boolean isCurrent(Connection connection) throws SQLException {
             return CatalogState.findCurrentState(connection, checksum)
                     .filter(state ->
                             state.definitionId() == definitions.active().id()
@@ -49,7 +49,7 @@ final class CatalogRecorder {
         dropTriggers(source, limit, unreachedTables);
     }
 
-    static void dropTriggers(Source source, RetryLimit limit, List<String> unreachedTables) throws SQLException {
+    public static void dropTriggers(Source source, RetryLimit limit, List<String> unreachedTables) throws SQLException {
         if (!unreachedTables.isEmpty()) {
             try (Connection writer = source.openConnection()) {
                 new Triggers(writer, limit).dropTriggersUnlessLocked(unreachedTables);
@@ -58,7 +58,7 @@ final class CatalogRecorder {
     }
 
     /** Leaves {@link #dropTriggers}, which waits for table locks, to {@code unreachedTableListener}. */
-    static void recordCatalog(
+    public static void recordCatalog(
             Source source,
             RetryLimit limit,
             Consumer<List<String>> unreachedTableListener,

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param policy the policy in the snapshots of these horizons
  * @param pending the same facts for the pending definition
  */
-record CatalogState(
+public record CatalogState(
         long definitionId,
         List<TableFingerprint> tables,
         List<String> tablesAwaitingInit,
@@ -29,14 +29,14 @@ record CatalogState(
         @Nullable CatalogState pending) {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    CatalogState {
+    public CatalogState {
         // Absent from the states of source schema 3.
         tablesAwaitingInit = requireNonNullElse(tablesAwaitingInit, List.of());
         policy = requireNonNullElse(policy, DeliveryPolicy.UNRESTRICTED);
     }
 
     /** Reads the state with the id {@code firstHorizon}, unless it has been pruned. */
-    static Optional<CatalogState> findState(Connection connection, long firstHorizon) throws SQLException {
+    public static Optional<CatalogState> findState(Connection connection, long firstHorizon) throws SQLException {
         return Sql.queryFirstRow(
                 connection,
                 Sql.getResource(CatalogState.class, "read-catalog-state.sql"),
@@ -80,7 +80,7 @@ record CatalogState(
     }
 
     /** Returns this state or its pending one, whichever describes {@code id}. */
-    Optional<CatalogState> selectDefinition(long id) {
+    public Optional<CatalogState> selectDefinition(long id) {
         return id == definitionId
                 ? Optional.of(this)
                 : Optional.ofNullable(pending).filter(state -> state.definitionId == id);

@@ -6,27 +6,27 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A horizon, a definition that is active or pending there, and the catalog state of that definition. */
-record FeedPoint(Horizon horizon, Definition definition, CatalogState state) {
+public record FeedPoint(Horizon horizon, Definition definition, CatalogState state) {
     /** A table in one catalog state. */
-    record TableState(Table table, TableFingerprint fingerprint) {}
+    public record TableState(Table table, TableFingerprint fingerprint) {}
 
-    FeedPoint withHorizon(Horizon next) {
+    public FeedPoint withHorizon(Horizon next) {
         return new FeedPoint(next, definition, state);
     }
 
-    TableState getTable(int table) {
+    public TableState getTable(int table) {
         return new TableState(
                 definition.schema().getTable(table), state.tables().get(table));
     }
 
     /** Returns a new set of all table indexes. */
-    BitSet listTables() {
+    public BitSet listTables() {
         BitSet tables = new BitSet();
         tables.set(0, state.tables().size());
         return tables;
     }
 
-    List<LeafRelation> listRelations(BitSet tables) {
+    public List<LeafRelation> listRelations(BitSet tables) {
         return tables.stream()
                 .mapToObj(table -> state.tables().get(table).listRelations(table))
                 .flatMap(List::stream)

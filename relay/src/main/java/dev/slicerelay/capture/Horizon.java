@@ -9,14 +9,14 @@ import java.sql.SQLException;
  *
  * @param catalogStateId the first horizon of the {@link CatalogState} that holds at this one
  */
-record Horizon(Position position, long catalogStateId, String snapshot) {
+public record Horizon(Position position, long catalogStateId, String snapshot) {
     /** Maps a row with the columns of {@code read-horizons.sql}. */
-    static Horizon mapRow(ResultSet row) throws SQLException {
+    public static Horizon mapRow(ResultSet row) throws SQLException {
         return new Horizon(
                 new Position(row.getLong(1), row.getLong(2), row.getLong(3)), row.getLong(4), row.getString(5));
     }
 
-    long getNumber() {
+    public long getNumber() {
         return position.horizon();
     }
 }

@@ -40,12 +40,12 @@ public final class Horizons {
      * A new {@link Definition#computeClockPeriod clockPeriod} counts as a record.
      * It commits before the following statements, because other relays wait for it.
      */
-    static void addPoll(
+    public static void addPoll(
             StatementPipeline pipeline, String coveredSnapshot, Duration minimumInterval, Duration clockPeriod) {
         pipeline.addStatements(POLL, coveredSnapshot, minimumInterval.toMillis(), clockPeriod.toSeconds());
     }
 
-    static Poll readPoll(StatementPipeline pipeline) throws SQLException {
+    public static Poll readPoll(StatementPipeline pipeline) throws SQLException {
         List<Poll> polls = pipeline.readRows(row -> new Poll(
                 Poll.Outcome.valueOf(row.getString(1)),
                 row.getLong(2),
@@ -82,20 +82,20 @@ public final class Horizons {
     }
 
     /** Returns the stored horizons from {@code first} to {@code last}, inclusive. */
-    static List<Horizon> readRange(Connection connection, long first, long last) throws SQLException {
+    public static List<Horizon> readRange(Connection connection, long first, long last) throws SQLException {
         return Sql.queryRows(
                 connection, Sql.getResource(Horizons.class, "read-horizons.sql"), Horizon::mapRow, first, last);
     }
 
     /** Returns the horizon at {@code position}. It exists exactly if the journal has every record after it. */
-    static Optional<Horizon> findHorizon(Connection connection, Position position) throws SQLException {
+    public static Optional<Horizon> findHorizon(Connection connection, Position position) throws SQLException {
         return readRange(connection, position.horizon(), position.horizon()).stream()
                 .filter(horizon -> horizon.position().equals(position))
                 .findFirst();
     }
 
     /** Returns whether both positions are of the history of {@code connection}, and its journal has every record between them. */
-    static boolean coversRange(Connection connection, Position start, Position end) throws SQLException {
+    public static boolean coversRange(Connection connection, Position start, Position end) throws SQLException {
         return Sql.queryRows(
                         connection,
                         Sql.getResource(Horizons.class, "read-covered-horizons.sql"),
@@ -109,7 +109,7 @@ public final class Horizons {
     }
 
     /** Replaces all horizons by a new one if someone else has emptied a segment of the journal. */
-    static void verifyJournal(Connection connection) throws SQLException {
+    public static void verifyJournal(Connection connection) throws SQLException {
         Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "verify-journal.sql"));
     }
 }

@@ -69,7 +69,7 @@ public final class Installation {
         }
     }
 
-    static History readHistory(Connection connection) throws SQLException {
+    public static History readHistory(Connection connection) throws SQLException {
         record Epoch(long id, long lastHorizon, long acceptedMicros, boolean superseded) {}
         List<Epoch> epochs = Sql.queryRows(
                 connection,
@@ -118,7 +118,7 @@ public final class Installation {
                 row -> new StoredRules(row.getString(1), row.getString(2)));
     }
 
-    static StoredRules readRules(Connection connection) throws SQLException {
+    public static StoredRules readRules(Connection connection) throws SQLException {
         return findRules(connection)
                 .orElseThrow(
                         () -> new ConfigurationException(
@@ -126,7 +126,7 @@ public final class Installation {
     }
 
     /** Refuses a schema that a dump copied, because its transaction ids are not comparable with the cluster's. */
-    static void requireSameOrigin(Connection connection) throws SQLException {
+    public static void requireSameOrigin(Connection connection) throws SQLException {
         if (Sql.queryFirstRow(
                         connection, Sql.getResource(Installation.class, "has-new-origin.sql"), row -> row.getBoolean(1))
                 .orElse(false)) {

@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Names the transactions and relays that keep {@link JournalMaintainer} from reclaiming the journal. */
+/** Names the transactions and relays that keep {@code JournalMaintainer} from reclaiming the journal. */
 public final class JournalPins {
     private JournalPins() {}
 

@@ -6,7 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Reports that {@link JournalMaintainer} fails to direct writers to another segment. */
+/** Reports that {@code JournalMaintainer} fails to direct writers to another segment. */
 public final class JournalRotation {
     private JournalRotation() {}
 

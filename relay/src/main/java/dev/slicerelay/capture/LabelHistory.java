@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param labelXids for each column of a user-defined type, the transaction id of the state that first saw each label.
  *     A column that is not a plain enum has no labels.
  */
-record LabelHistory(long lastAdditionXid, Map<Integer, Map<String, Long>> labelXids) {
+public record LabelHistory(long lastAdditionXid, Map<Integer, Map<String, Long>> labelXids) {
     static final LabelHistory EMPTY = new LabelHistory(0, Map.of());
 
     private static final String READ_LABELS = Sql.getResource(LabelHistory.class, "read-column-labels.sql");
@@ -52,7 +52,7 @@ record LabelHistory(long lastAdditionXid, Map<Integer, Map<String, Long>> labelX
     }
 
     /** Returns whether the non-NULL {@code text} that transaction {@code xid} recorded is still the value's text. */
-    boolean isReliable(int columnId, Supplier<String> text, long xid) {
+    public boolean isReliable(int columnId, Supplier<String> text, long xid) {
         Map<String, Long> xids = labelXids.get(columnId);
         return xids == null || xid >= xids.getOrDefault(text.get(), lastAdditionXid);
     }

@@ -9,13 +9,13 @@ import java.util.stream.Collectors;
  * @param table the table's index in its schema
  * @param rootId the object id of the table
  */
-record LeafRelation(int table, long rootId, long id) {
+public record LeafRelation(int table, long rootId, long id) {
     /** Returns the name of this relation in the calls of a {@link RowSink}. */
-    int getPartition() {
+    public int getPartition() {
         return id == rootId ? RowSink.UNPARTITIONED : (int) id;
     }
 
-    static void replaceRelations(List<LeafRelation> relations, RowSink sink) {
+    public static void replaceRelations(List<LeafRelation> relations, RowSink sink) {
         relations.stream()
                 .collect(Collectors.groupingBy(
                         LeafRelation::table, Collectors.mapping(LeafRelation::getPartition, Collectors.toSet())))

@@ -60,7 +60,7 @@ public final class PinnedHorizon {
 
     /** Takes the locks that precede the snapshot. LOCK itself takes no snapshot. */
     @FunctionalInterface
-    interface Locker {
+    public interface Locker {
         /** Returns the id of the catalog state that the horizon must have, if the locks depend on it. */
         OptionalLong acquireLocks(Connection snapshot, Connection writer) throws SQLException;
     }
@@ -98,7 +98,8 @@ public final class PinnedHorizon {
         }
     }
 
-    static <T> T runPinned(Source source, RetryLimit retryLimit, Duration waitLimit, Locker locker, Reader<T> reader)
+    public static <T> T runPinned(
+            Source source, RetryLimit retryLimit, Duration waitLimit, Locker locker, Reader<T> reader)
             throws SQLException {
         Connection snapshot = CaptureConnections.openSnapshotConnection(source);
         return LockWatchdog.runWatched(source, snapshot, waitLimit, watchdog -> {
@@ -169,7 +170,7 @@ public final class PinnedHorizon {
     }
 
     /** Makes later calls refer to {@code definitionId}, or throws a conflict unless that is the active or the pending one. */
-    void selectDefinition(long definitionId) throws SQLException {
+    public void selectDefinition(long definitionId) throws SQLException {
         CatalogState state = point.state()
                 .selectDefinition(definitionId)
                 .orElseThrow(() -> Retries.createConflict("the rules or the schema changed again"));
@@ -177,12 +178,12 @@ public final class PinnedHorizon {
                 point.horizon(), definitions.findDefinition(definitionId).orElseThrow(), state);
     }
 
-    FeedPoint getPoint() {
+    public FeedPoint getPoint() {
         return point;
     }
 
     /** Returns those of {@code relations} that it has locked without waiting, and that no DDL has changed since the snapshot. */
-    List<LeafRelation> lockRelations(List<LeafRelation> relations) throws SQLException {
+    public List<LeafRelation> lockRelations(List<LeafRelation> relations) throws SQLException {
         if (importStatement == null) {
             // A subtransaction cannot export its snapshot.
             importStatement = Sql.queryOneRow(
@@ -218,7 +219,7 @@ public final class PinnedHorizon {
     }
 
     /** Releases the locks of all {@link #lockRelations} calls. PostgreSQL cannot release a single one. */
-    void releaseLocks() throws SQLException {
+    public void releaseLocks() throws SQLException {
         Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT locks");
         lockStatements.clear();
     }
@@ -227,13 +228,13 @@ public final class PinnedHorizon {
      * Gives the next transaction of {@code other} this snapshot and these locks. Without its own locks, that transaction could
      * wait behind DDL that waits for this one: a deadlock that PostgreSQL cannot detect.
      */
-    void shareSnapshot(Connection other) throws SQLException {
+    public void shareSnapshot(Connection other) throws SQLException {
         watchdog.addSession(other);
         Sql.executeScript(other, importStatement + String.join(";", lockStatements.values()));
     }
 
     /** Follows a read, because output functions use the latest enum labels and composite types, whatever the snapshot is. */
-    void requireUnchangedTypes(List<LeafRelation> relations) throws SQLException {
+    public void requireUnchangedTypes(List<LeafRelation> relations) throws SQLException {
         for (int index :
                 relations.stream().mapToInt(LeafRelation::table).distinct().toArray()) {
             TableFingerprint table = point.state().tables().get(index);

@@ -64,16 +64,16 @@ public final class Retries {
         return isContention(error) || UNDEFINED_NAME_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
-    static boolean isContention(SQLException error) {
+    public static boolean isContention(SQLException error) {
         return CONTENTION_STATES.contains(String.valueOf(error.getSQLState()));
     }
 
-    static SQLException createLockFailure(String relationName) {
+    public static SQLException createLockFailure(String relationName) {
         return new SQLException(
                 "a source transaction has locked table " + relationName + ", which must be read", "55P03");
     }
 
-    static SQLException createConflict(String message) {
+    public static SQLException createConflict(String message) {
         return new SQLException(message, "40001");
     }
 }

@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param cancellationCheck throws {@link CancellationException} once the caller no longer needs the result
  */
-record RetryLimit(Duration timeout, Runnable cancellationCheck) {
-    RetryLimit(Duration timeout) {
+public record RetryLimit(Duration timeout, Runnable cancellationCheck) {
+    public RetryLimit(Duration timeout) {
         this(timeout, () -> {});
     }
 

@@ -17,12 +17,12 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Reads rows of a source table as images. A row whose virtual column fails becomes one of {@link UnreadableRows}. */
-final class RowStream {
+public final class RowStream {
 
     private RowStream() {}
 
     /** Streams the rows of {@code fromClause}, which calls the table {@code member} and ends with a WHERE condition. */
-    static void streamRows(
+    public static void streamRows(
             Connection connection, Schema schema, int tableIndex, String fromClause, Consumer<byte[]> images)
             throws SQLException {
         streamRows(
@@ -36,7 +36,7 @@ final class RowStream {
     }
 
     /** Reads each column through the expression that {@code valueOf} returns. {@code orderClause} may be empty. */
-    static void streamRows(
+    public static void streamRows(
             Connection connection,
             Schema schema,
             int tableIndex,

@@ -20,18 +20,18 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog facts that reveal a change of a table's rows that fired no trigger. {@link DecisionTable} compares two.
+ * The catalog facts that reveal a change of a table's rows that fired no trigger. {@code DecisionTable} compares two.
  *
  * @param leaves the relations that store the rows, by object id: the partitions, or the table itself
  * @param typeVersions one entry for each enum label and composite type that the columns use: its object id, a slash, and
  *     its version
  */
 @JsonIgnoreProperties("firstReliableXid")
-record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, LabelHistory labels) {
+public record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersions, LabelHistory labels) {
     private static final String READ_LEAVES = Sql.getResource(TableFingerprint.class, "read-fingerprints.sql");
     private static final String READ_TYPE_VERSIONS = Sql.getResource(TableFingerprint.class, "read-type-versions.sql");
 
-    TableFingerprint {
+    public TableFingerprint {
         // A state of source schema 3 is read only as the predecessor of the next one, in which all its labels then
         // count as new.
         if (labels == null) {
@@ -50,18 +50,17 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
      * @param attributes in the order of the fields of a change record
      */
     @JsonIgnoreProperties({"version", "columnIds"})
-    record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes) {
+    public record Leaf(long fileNode, String triggerVersion, int attributeCount, List<Attribute> attributes) {
         /** Returns the number of equal records that each row change writes. */
-        int countTriggers() {
+        public int countTriggers() {
             return triggerVersion.split(",", -1).length;
         }
 
-        Attribute getAttribute(int columnId) {
+        public Attribute getAttribute(int columnId) {
             return requireNonNull(findAttribute(attribute -> attribute.columnId() == columnId));
         }
 
-        @Nullable
-        Attribute findAttributeByNumber(int number) {
+        public @Nullable Attribute findAttributeByNumber(int number) {
             return findAttribute(attribute -> attribute.number() == number);
         }
 
@@ -168,7 +167,7 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
     }
 
     /** Returns whether {@code laterVersions} has another version of one of this fingerprint's labels or composite types. */
-    boolean hasAlteredType(Set<String> laterVersions) {
+    public boolean hasAlteredType(Set<String> laterVersions) {
         Set<String> objectIds =
                 typeVersions.stream().map(TableFingerprint::getObjectId).collect(Collectors.toSet());
         return laterVersions.stream()
@@ -186,7 +185,7 @@ record TableFingerprint(long id, Map<Long, Leaf> leaves, Set<String> typeVersion
     }
 
     /** Returns the leaves of this table, which has the index {@code table} in its schema. */
-    List<LeafRelation> listRelations(int table) {
+    public List<LeafRelation> listRelations(int table) {
         return leaves.keySet().stream()
                 .map(leafId -> new LeafRelation(table, id, leafId))
                 .toList();

@@ -15,7 +15,7 @@ import org.slf4j.event.Level;
  * Replaces the triggers that leave the text of a new column to the writer's settings. It has its own thread, because it waits
  * for the table's writers. Until it succeeds, the feed rereads the rows that are written with a value in such a column.
  */
-final class TriggerUpgrader implements AutoCloseable {
+public final class TriggerUpgrader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TriggerUpgrader.class);
     private static final long PERIOD_MILLIS = 500;
 
@@ -24,16 +24,16 @@ final class TriggerUpgrader implements AutoCloseable {
             Thread.ofPlatform().name("trigger-upgrade").daemon().factory());
     private volatile List<Long> tableIds = List.of();
 
-    TriggerUpgrader(Source source) {
+    public TriggerUpgrader(Source source) {
         this.source = source;
     }
 
-    void start() {
+    public void start() {
         var _ = executor.scheduleWithFixedDelay(this::upgradeTriggers, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** States the catalog state that the feed has reached. */
-    void setState(CatalogState state) {
+    public void setState(CatalogState state) {
         tableIds = state.tables().stream()
                 .filter(TableFingerprint::hasWriterDependentText)
                 .map(TableFingerprint::id)

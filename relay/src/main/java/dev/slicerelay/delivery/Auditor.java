@@ -1,9 +1,9 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.ledger.Comparison;
-import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.compare.DifferenceReport;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;

@@ -1,8 +1,8 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.ledger.ColumnComparer;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.ledger.plan.ColumnComparer;
+import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.Operation;

@@ -2,7 +2,7 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Table;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.slicerelay.delivery;
 
-import dev.slicerelay.ledger.Comparison;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.Plan;
-import dev.slicerelay.ledger.PlanBuilder;
-import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.PlanBuilder;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ComparisonQuery;
 import java.util.BitSet;

@@ -2,8 +2,8 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.OmittedRows;
-import dev.slicerelay.ledger.Plan;
-import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.Table;

@@ -1,8 +1,8 @@
 package dev.slicerelay.delivery;
 
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.Plan;
-import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.ledger.window.DifferenceSink;
+import dev.slicerelay.ledger.window.ImagePrefetcher;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.Arrays;

@@ -5,9 +5,22 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.compare.SharedScan;
+import dev.slicerelay.ledger.compare.SliceHasher;
 import dev.slicerelay.ledger.log.MembershipLog;
 import dev.slicerelay.ledger.log.MembershipRecorder;
 import dev.slicerelay.ledger.log.OfficeHistory;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.PlanBuilder;
+import dev.slicerelay.ledger.plan.RecentChanges;
+import dev.slicerelay.ledger.plan.SharedRowStore;
+import dev.slicerelay.ledger.plan.TableIndexes;
+import dev.slicerelay.ledger.window.Batch;
+import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.ledger.window.DifferenceSink;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
@@ -316,7 +329,7 @@ public final class Ledger {
         }
     }
 
-    SharedRowStore getSharedRows() {
+    public SharedRowStore getSharedRows() {
         return sharedRows;
     }
 

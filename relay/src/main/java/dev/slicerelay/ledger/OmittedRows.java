@@ -4,7 +4,7 @@ import dev.slicerelay.protocol.Operation;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Inserts or updates of a {@link Plan} that its office did not receive.
+ * Inserts or updates of a {@code Plan} that its office did not receive.
  *
  * @param rows their ids at the plan's target
  */

@@ -1,6 +1,8 @@
 package dev.slicerelay.ledger;
 
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.window.DifferenceSink;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.RowReader;

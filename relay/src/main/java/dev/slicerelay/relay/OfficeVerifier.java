@@ -7,7 +7,7 @@ import dev.slicerelay.admin.RelayOperations.DifferenceKind;
 import dev.slicerelay.admin.RelayOperations.Verification;
 import dev.slicerelay.delivery.AuditResult;
 import dev.slicerelay.delivery.DeliveryHub;
-import dev.slicerelay.ledger.DifferenceReport;
+import dev.slicerelay.ledger.compare.DifferenceReport;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;

@@ -2,9 +2,9 @@ package dev.slicerelay.relay;
 
 import dev.slicerelay.capture.PinnedHorizon;
 import dev.slicerelay.capture.SourceSlice;
-import dev.slicerelay.ledger.DifferenceReport;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.ledger.compare.DifferenceReport;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.protocol.RowSource;
 import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;

@@ -1,7 +1,7 @@
 package dev.slicerelay.replica;
 
 import dev.slicerelay.capture.ChangeSink;
-import dev.slicerelay.capture.PostgresFeedSource;
+import dev.slicerelay.capture.feed.PostgresFeedSource;
 import dev.slicerelay.source.Source;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

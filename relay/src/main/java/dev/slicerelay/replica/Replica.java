@@ -10,7 +10,7 @@ import dev.slicerelay.closure.ChangeSet;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.delivery.DeliveryHub;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;

@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows that a feed delivers, and every committed state. Rows are COPY lines with | between the values. */
-final class RecordingSink implements ChangeSink {
+public final class RecordingSink implements ChangeSink {
     private final List<Map<ByteBuffer, StoredRow>> tables = new ArrayList<>();
     private final Map<Integer, List<Runnable>> pendingRows = new HashMap<>();
     private final List<Commit> commits = new ArrayList<>();
@@ -46,8 +46,8 @@ final class RecordingSink implements ChangeSink {
     @SuppressWarnings("ArrayRecordComponent")
     private record StoredRow(int partition, byte[] image, String line) {}
 
-    record Commit(Position position, Map<String, List<String>> tables) {
-        List<String> getRows(String table) {
+    public record Commit(Position position, Map<String, List<String>> tables) {
+        public List<String> getRows(String table) {
             return tables.getOrDefault(table, List.of());
         }
     }
@@ -238,7 +238,7 @@ final class RecordingSink implements ChangeSink {
     }
 
     /** Sets code that runs on the capture thread before each commit. */
-    void setCommitHook(Runnable hook) {
+    public void setCommitHook(Runnable hook) {
         commitHook = hook;
     }
 
@@ -269,11 +269,11 @@ final class RecordingSink implements ChangeSink {
         return blockedReason;
     }
 
-    synchronized List<Commit> getCommits() {
+    public synchronized List<Commit> getCommits() {
         return List.copyOf(commits);
     }
 
-    synchronized Position getPosition() {
+    public synchronized Position getPosition() {
         return commits.isEmpty() ? Position.NONE : commits.getLast().position();
     }
 
@@ -281,7 +281,7 @@ final class RecordingSink implements ChangeSink {
      * Returns the names of the tables replaced since the last call, "partition of T" for each replaced or discarded partition,
      * "rebuild" for each rebuild, and "prepared T" for each new table.
      */
-    synchronized List<String> drainCopies() {
+    public synchronized List<String> drainCopies() {
         List<String> result = List.copyOf(copies);
         copies.clear();
         return result;

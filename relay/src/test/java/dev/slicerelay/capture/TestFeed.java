@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.slicerelay.capture.feed.JournalReader;
+import dev.slicerelay.capture.feed.PostgresFeedSource;
+import dev.slicerelay.capture.feed.RecordDecoder;
 import dev.slicerelay.io.Statements;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
@@ -30,15 +33,15 @@ import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
 /** A running {@link FeedThread} with a {@link RecordingSink}. */
-final class TestFeed implements AutoCloseable {
+public final class TestFeed implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    final RecordingSink sink = new RecordingSink();
-    final Source source;
+    public final RecordingSink sink = new RecordingSink();
+    public final Source source;
     private final PostgresFeedSource.Options options;
     private FeedThread feed;
 
-    TestFeed(Database database, Duration retention) {
+    public TestFeed(Database database, Duration retention) {
         source = Source.open(database.jdbcUrl());
         options = new PostgresFeedSource.Options(
                 UUID.randomUUID().toString(), retention, Path.of(System.getProperty("java.io.tmpdir")));
@@ -47,27 +50,27 @@ final class TestFeed implements AutoCloseable {
     }
 
     /** Starts a feed and waits for its first load. */
-    static TestFeed start(Database database) {
+    public static TestFeed start(Database database) {
         TestFeed feed = new TestFeed(database, Duration.ofHours(1));
         feed.assertCopies("rebuild");
         return feed;
     }
 
     /** Returns rules that send {@code tables} to all offices of the table {@code branch}. */
-    static String formatRules(String... tables) {
+    public static String formatRules(String... tables) {
         return Stream.of(tables)
                 .map(table -> "  - {table: " + table + ", all_offices: true}\n")
                 .collect(Collectors.joining("", "offices: branch\nrules:\n", ""));
     }
 
-    static void installRules(Database database, String rules) throws SQLException {
+    public static void installRules(Database database, String rules) throws SQLException {
         try (Source source = Source.open(database.jdbcUrl())) {
             new Installer(source).install(RulesFile.parse(rules), List.of());
         }
     }
 
     /** Creates a database with the table {@code branch} and {@code schema}, owned by a role that is no superuser. */
-    static Database createDatabase(PostgresServer server, String schema) {
+    public static Database createDatabase(PostgresServer server, String schema) {
         String name = "capture_" + UUID.randomUUID().toString().replace('-', '_');
         server.createDatabase(name)
                 .execute("CREATE ROLE " + name + " LOGIN; ALTER DATABASE " + name + " OWNER TO " + name);
@@ -77,7 +80,7 @@ final class TestFeed implements AutoCloseable {
     }
 
     /** Returns a reader for the latest catalog state, which {@code start} has. */
-    static JournalReader createJournalReader(Source source, Connection connection, Horizon start, Path directory)
+    public static JournalReader createJournalReader(Source source, Connection connection, Horizon start, Path directory)
             throws SQLException {
         FeedPoint point = new FeedPoint(
                 start,
@@ -90,7 +93,7 @@ final class TestFeed implements AutoCloseable {
         return database.queryRows("SELECT current_database()").getFirst();
     }
 
-    static void waitUntil(Callable<Boolean> condition) {
+    public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
     }
 
@@ -106,7 +109,7 @@ final class TestFeed implements AutoCloseable {
     }
 
     /** Waits for the feed's confirmation of the latest definition, after which the sink must equal the source. */
-    void assertExact() {
+    public void assertExact() {
         awaitConfirmation();
         waitUntil(() -> findPendingDefinition().isEmpty());
         awaitConfirmation();
@@ -116,7 +119,7 @@ final class TestFeed implements AutoCloseable {
     }
 
     /** Asserts that the sink is exact, and which copies it has needed since the last call. */
-    void assertCopies(String... expectedCopies) {
+    public void assertCopies(String... expectedCopies) {
         assertExact();
         assertThat(sink.drainCopies()).containsExactlyInAnyOrder(expectedCopies);
     }
@@ -158,16 +161,16 @@ final class TestFeed implements AutoCloseable {
         return String.join("|", fields);
     }
 
-    List<String> getRows(String table) {
+    public List<String> getRows(String table) {
         return sink.getCommits().getLast().getRows(table);
     }
 
-    String awaitBlockedReason() {
+    public String awaitBlockedReason() {
         waitUntil(() -> sink.getBlockedReason() != null);
         return requireNonNull(sink.getBlockedReason());
     }
 
-    void markDurable() {
+    public void markDurable() {
         markDurable(sink.getPosition());
     }
 
@@ -187,12 +190,12 @@ final class TestFeed implements AutoCloseable {
         return resumed;
     }
 
-    void stopFeed() {
+    public void stopFeed() {
         feed.close();
     }
 
     /** Starts a new feed from the sink's position, as a relay does from its checkpoint. */
-    void resumeFeed() {
+    public void resumeFeed() {
         feed = new FeedThread(source, sink, options);
         feed.getFeed().resumeFrom(sink.getPosition(), sink.getDefinition());
         feed.start();

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.LedgerOptions;
-import dev.slicerelay.ledger.Plan;
-import dev.slicerelay.ledger.RecentChanges;
-import dev.slicerelay.ledger.RowGroup;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.plan.RecentChanges;
+import dev.slicerelay.ledger.plan.RowGroup;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ChunkCodec;
 import dev.slicerelay.protocol.Message.Chunk;

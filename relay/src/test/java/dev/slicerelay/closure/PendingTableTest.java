@@ -4,8 +4,8 @@ import static dev.slicerelay.closure.SliceStorePropertyTest.commitNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.LedgerOptions;
 import dev.slicerelay.ledger.PastSliceScanner;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;

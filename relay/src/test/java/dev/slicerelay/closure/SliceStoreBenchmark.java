@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.Definition;
 import java.io.IOException;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.LedgerOptions;
-import dev.slicerelay.ledger.PlanBuilder;
-import dev.slicerelay.ledger.SliceView;
+import dev.slicerelay.ledger.plan.PlanBuilder;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowWriter;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.closure.MixedWorkload;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.SyntheticFinvale;
+import dev.slicerelay.ledger.plan.Plan;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

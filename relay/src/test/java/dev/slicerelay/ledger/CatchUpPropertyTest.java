@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.closure.SyntheticFinvale;
 import dev.slicerelay.closure.SyntheticFinvale.Entity;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Operation;
 import java.io.IOException;

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.compare.Comparison;
+import dev.slicerelay.ledger.window.DifferenceSink;
+import dev.slicerelay.ledger.window.LedgerOptions;
+import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.RowReader;

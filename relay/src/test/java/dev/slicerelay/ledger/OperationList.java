@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger;
 
+import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.protocol.Operation;
 import dev.slicerelay.store.rows.RowImages;
 import java.util.ArrayList;

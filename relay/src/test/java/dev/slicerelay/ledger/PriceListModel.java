@@ -18,15 +18,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A source of offices, products, lists, assignments and prices that writes through to a store, and computes slices itself. */
-final class PriceListModel {
-    static final int OFFICE = 0;
-    static final int PRODUCT = 1;
-    static final int LIST = 2;
+public final class PriceListModel {
+    public static final int OFFICE = 0;
+    public static final int PRODUCT = 1;
+    public static final int LIST = 2;
     static final int ASSIGNMENT = 3;
-    static final int PRICE = 4;
+    public static final int PRICE = 4;
 
     /** The key is not the first column, so that a delete has to select it. */
-    static final int ID_COLUMN = 1;
+    public static final int ID_COLUMN = 1;
 
     private static final int LIST_COLUMN = 2;
     private static final int REFERENCE_COLUMN = 3;
@@ -37,7 +37,7 @@ final class PriceListModel {
             new Column(4, "reference_id", ValueKind.INTEGER, 0, "bigint", true),
             new Column(5, "amount", ValueKind.INTEGER, 0, "bigint", false));
 
-    static final Schema SCHEMA = new Schema(
+    public static final Schema SCHEMA = new Schema(
             1,
             IntStream.rangeClosed(OFFICE, PRICE)
                     .mapToObj(table -> new Table(
@@ -48,7 +48,7 @@ final class PriceListModel {
                     new ForeignKey("price_list", PRICE, List.of(LIST_COLUMN), LIST, List.of(ID_COLUMN)),
                     new ForeignKey("price_product", PRICE, List.of(REFERENCE_COLUMN), PRODUCT, List.of(ID_COLUMN))));
 
-    static final Definition DEFINITION = new Definition(
+    public static final Definition DEFINITION = new Definition(
             1,
             SCHEMA,
             OFFICE,
@@ -62,18 +62,18 @@ final class PriceListModel {
     private final RandomGenerator random;
     private final Map<TableKey, StoredRow> rows = new HashMap<>();
 
-    record TableKey(int table, long id) {}
+    public record TableKey(int table, long id) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     private record StoredRow(long list, long reference, byte[] image) {}
 
-    PriceListModel(SliceStore sliceStore, RandomGenerator random) {
+    public PriceListModel(SliceStore sliceStore, RandomGenerator random) {
         this.sliceStore = sliceStore;
         this.random = random;
     }
 
     /** Writes random other values. {@code reference} is the office of an assignment, or the product of a price. */
-    void upsertRow(int table, long id, long list, long reference) {
+    public void upsertRow(int table, long id, long list, long reference) {
         RowWriter writer = new RowWriter(COLUMNS.size());
         if (random.nextBoolean()) {
             writer.addNull();
@@ -93,14 +93,14 @@ final class PriceListModel {
         sliceStore.upsertRow(table, image);
     }
 
-    void deleteRow(int table, long id) {
+    public void deleteRow(int table, long id) {
         StoredRow row = rows.remove(new TableKey(table, id));
         if (row != null) {
             sliceStore.deleteRow(table, RowWriter.extractKey(SCHEMA.getTable(table), row.image()));
         }
     }
 
-    void setAssigned(int list, int office, boolean isAssigned) {
+    public void setAssigned(int list, int office, boolean isAssigned) {
         long id = 1000L * list + office;
         if (isAssigned) {
             upsertRow(ASSIGNMENT, id, list, office);
@@ -109,7 +109,7 @@ final class PriceListModel {
         }
     }
 
-    Map<TableKey, byte[]> computeSlice(int office) {
+    public Map<TableKey, byte[]> computeSlice(int office) {
         Set<TableKey> keys = new HashSet<>();
         rows.forEach((key, row) -> {
             if (key.table() == ASSIGNMENT && row.reference() == office) {

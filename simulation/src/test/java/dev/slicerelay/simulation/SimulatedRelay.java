@@ -5,7 +5,7 @@ import dev.slicerelay.delivery.DeliveryOptions;
 import dev.slicerelay.delivery.DeliveryRuntime;
 import dev.slicerelay.delivery.SessionObserver;
 import dev.slicerelay.delivery.SessionStatus;
-import dev.slicerelay.ledger.LedgerOptions;
+import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.replica.ChangeFeed;

@@ -43,6 +43,27 @@ class ImportRulesTest {
     }
 
     @Test
+    void ledgerImportsPointOneWay() {
+        assertImportOrder("ledger.log", "ledger.window", "ledger.compare", "ledger.plan");
+        assertNoImport("ledger.*..", "ledger");
+    }
+
+    @Test
+    void captureControlDoesNotImportTheFeed() {
+        assertNoImport("capture", "capture.feed");
+    }
+
+    private static void assertNoImport(String importingPackage, String importedPackage) {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.slicerelay." + importingPackage)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.slicerelay." + importedPackage)
+                .check(CLASSES);
+    }
+
+    @Test
     void officeImportsPointOneWay() {
         assertImportOrder(
                 "office.apply.sql",

@@ -1,0 +1,17 @@
+package dev.slicerelay.capture.feed;
+
+import dev.slicerelay.capture.Horizon;
+import dev.slicerelay.capture.RowSink;
+import java.io.IOException;
+
+/**
+ * The change records that lead to {@code horizon}.
+ *
+ * @param decoder defines the leaf indexes of {@code changes}
+ * @param reads what corrects {@code changes} for the records that cannot be interpreted
+ */
+record JournalBatch(Horizon horizon, RecordDecoder decoder, NetChange changes, RequiredReads reads) {
+    void emitChanges(RowSink sink) throws IOException {
+        changes.emitChanges(sink, decoder.getRelations(), decoder::countTriggers);
+    }
+}

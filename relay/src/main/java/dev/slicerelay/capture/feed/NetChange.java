@@ -1,0 +1,312 @@
+package dev.slicerelay.capture.feed;
+
+import dev.slicerelay.capture.LeafRelation;
+import dev.slicerelay.capture.RowSink;
+import dev.slicerelay.model.Hashing;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.ComparisonScanner;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net effect of a batch's change records, in bounded memory.
+ *
+ * <p>The order of records is not the order of versions: an application trigger that updates its row again is journaled
+ * before the update that fired it. So each new image counts +1 and each old image -1. Intermediate versions cancel, which
+ * leaves for each key at most the version before the batch (negative) and the version after it (positive).
+ *
+ * <p>Past the memory limit, the counts and all further images are partitioned into files by key, and each file is then reduced by
+ * itself, several at a time. Not thread-safe.
+ */
+final class NetChange implements Closeable {
+    private static final int PARTITION_BITS = 8;
+    private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+    private static final int MAX_DEPTH = 3;
+    private static final int MAX_PENDING_PARTITION_COUNT = 8;
+    private static final int KEY_RANGE_BITS = 12;
+    private static final int ENTRY_OVERHEAD_BYTES = 80;
+
+    private final List<Table> tables;
+    private final Path spillDirectory;
+    private final long memoryLimit;
+    private final int depth;
+    private final Object2IntLinkedOpenHashMap<TableBytes> counts = new Object2IntLinkedOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<RowReader> readers = new Int2ObjectOpenHashMap<>();
+    private final List<SpillFile> partitions = new ArrayList<>();
+    private final List<TableBytes> upsertedImages = new ArrayList<>();
+    private final List<TableBytes> deletedKeys = new ArrayList<>();
+    private final List<MultisetChange> multisetChanges = new ArrayList<>();
+    private long memoryBytes;
+
+    /** In a table with a synthetic key, an image with a positive {@code count} of copies, or a key with a negative one. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record MultisetChange(int table, byte[] bytes, int count) {}
+
+    @FunctionalInterface
+    private interface PartitionConsumer {
+        void acceptPartition(NetChange reduced) throws IOException;
+    }
+
+    private record PendingPartition(CompletableFuture<NetChange> reduced, long byteCount) {}
+
+    NetChange(List<Table> tables, Path spillDirectory, long memoryLimit) {
+        this(tables, spillDirectory, memoryLimit, 0);
+    }
+
+    private NetChange(List<Table> tables, Path spillDirectory, long memoryLimit, int depth) {
+        this.tables = tables;
+        this.spillDirectory = spillDirectory;
+        this.memoryLimit = memoryLimit;
+        this.depth = depth;
+    }
+
+    void addImage(int table, byte[] image, int count) throws IOException {
+        if (isSpilled()) {
+            spillEntry(table, image, count);
+            return;
+        }
+        TableBytes row = new TableBytes(table, image);
+        int previousCount = counts.addTo(row, count);
+        if (previousCount == 0) {
+            memoryBytes += image.length + ENTRY_OVERHEAD_BYTES;
+        } else if (previousCount + count == 0) {
+            counts.removeInt(row);
+            memoryBytes -= image.length + ENTRY_OVERHEAD_BYTES;
+        }
+        if (memoryBytes > memoryLimit && depth < MAX_DEPTH) {
+            spillCounts();
+        }
+    }
+
+    boolean isSpilled() {
+        return !partitions.isEmpty();
+    }
+
+    /** Encodes the images of {@code records} for {@link #addPartitionedImages}. Any thread may call it. */
+    Int2ObjectMap<SpillFile.EncodedEntries> partitionImages(List<RecordDecoder.ChangeRecord> records) {
+        Int2ObjectMap<SpillFile.EncodedEntries> entries = new Int2ObjectOpenHashMap<>();
+        Int2ObjectMap<RowReader> ownReaders = new Int2ObjectOpenHashMap<>();
+        for (RecordDecoder.ChangeRecord record : records) {
+            for (int count = -1; count <= 1; count += 2) {
+                byte[] image = count < 0 ? record.oldImage() : record.newImage();
+                if (image != null) {
+                    int partition =
+                            computePartition(tables.get(record.leaf()), wrapImage(ownReaders, record.leaf(), image));
+                    entries.computeIfAbsent(partition, (int _) -> new SpillFile.EncodedEntries())
+                            .addEntry(record.leaf(), image, count);
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** Adds a result of {@link #partitionImages}, which must be empty unless {@link #isSpilled}. Calls may overlap. */
+    void addPartitionedImages(Int2ObjectMap<SpillFile.EncodedEntries> entries) throws IOException {
+        for (Int2ObjectMap.Entry<SpillFile.EncodedEntries> entry : entries.int2ObjectEntrySet()) {
+            partitions.get(entry.getIntKey()).appendEntries(entry.getValue());
+        }
+    }
+
+    /**
+     * Makes at most one call to {@code sink} for each row. The tables of this object are {@code relations}, no two of which share a key.
+     *
+     * @param triggerCounts gives for the index of a relation how often each of its images has been added
+     */
+    void emitChanges(RowSink sink, List<LeafRelation> relations, IntUnaryOperator triggerCounts) throws IOException {
+        reduceCounts();
+        for (TableBytes image : upsertedImages) {
+            LeafRelation relation = relations.get(image.table);
+            sink.upsertRow(relation.table(), relation.getPartition(), image.bytes);
+        }
+        for (TableBytes key : deletedKeys) {
+            LeafRelation relation = relations.get(key.table);
+            sink.deleteRow(relation.table(), relation.getPartition(), key.bytes);
+        }
+        for (MultisetChange change : multisetChanges) {
+            LeafRelation relation = relations.get(change.table);
+            int copyCount = change.count / triggerCounts.applyAsInt(change.table);
+            for (int count = copyCount; count > 0; count--) {
+                sink.upsertRow(relation.table(), relation.getPartition(), change.bytes);
+            }
+            for (int count = copyCount; count < 0; count++) {
+                sink.deleteRow(relation.table(), relation.getPartition(), change.bytes);
+            }
+        }
+        emitPartitions(reduced -> reduced.emitChanges(sink, relations, triggerCounts));
+    }
+
+    /** Other threads reduce the following partitions meanwhile, as far as they fit in the memory limit together. */
+    private void emitPartitions(PartitionConsumer consumer) throws IOException {
+        Queue<PendingPartition> pending = new ArrayDeque<>();
+        try {
+            for (SpillFile partition : partitions) {
+                long byteCount = partition.getByteCount() + partition.getEntryCount() * ENTRY_OVERHEAD_BYTES;
+                while (pending.size() == MAX_PENDING_PARTITION_COUNT
+                        || (!pending.isEmpty()
+                                && pending.stream()
+                                                        .mapToLong(PendingPartition::byteCount)
+                                                        .sum()
+                                                + byteCount
+                                        > memoryLimit)) {
+                    emitPartition(pending.remove(), consumer);
+                }
+                pending.add(new PendingPartition(
+                        CompletableFuture.supplyAsync(() -> reducePartition(partition), Thread::startVirtualThread),
+                        byteCount));
+            }
+            while (!pending.isEmpty()) {
+                emitPartition(pending.remove(), consumer);
+            }
+        } finally {
+            for (PendingPartition abandoned : pending) {
+                if (abandoned.reduced().handle((_, failure) -> failure == null).join()) {
+                    abandoned.reduced().join().close();
+                }
+            }
+        }
+    }
+
+    private static void emitPartition(PendingPartition partition, PartitionConsumer consumer) throws IOException {
+        try (NetChange reduced = partition.reduced().join()) {
+            consumer.acceptPartition(reduced);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e;
+        }
+    }
+
+    private NetChange reducePartition(SpillFile partition) {
+        NetChange reduced = new NetChange(tables, spillDirectory, memoryLimit, depth + 1);
+        try (partition) {
+            reduced.counts.ensureCapacity(
+                    (int) Math.min(partition.getEntryCount(), memoryLimit / ENTRY_OVERHEAD_BYTES));
+            partition.replayEntries(reduced);
+            reduced.reduceCounts();
+            return reduced;
+        } catch (IOException e) {
+            try {
+                reduced.close();
+            } catch (IOException closeFailure) {
+                e.addSuppressed(closeFailure);
+            }
+            throw new CompletionException(e);
+        }
+    }
+
+    /** Does the part of {@link #emitChanges} that needs no sink and no file. No image may be added afterwards. */
+    void reduceCounts() {
+        Set<TableBytes> upsertedKeys = new ObjectOpenHashSet<>(counts.size());
+        List<TableBytes> oldKeys = new ArrayList<>();
+        counts.object2IntEntrySet().fastForEach(entry -> {
+            TableBytes row = entry.getKey();
+
+            if (tables.get(row.table).hasSyntheticKey()) {
+                multisetChanges.add(new MultisetChange(
+                        row.table, entry.getIntValue() > 0 ? row.bytes : extractKey(row).bytes, entry.getIntValue()));
+            } else if (entry.getIntValue() > 0) {
+                upsertedKeys.add(extractKey(row));
+                upsertedImages.add(row);
+            } else {
+                oldKeys.add(extractKey(row));
+            }
+        });
+        for (TableBytes key : oldKeys) {
+            if (!upsertedKeys.contains(key)) {
+                deletedKeys.add(key);
+            }
+        }
+        counts.clear();
+    }
+
+    /** Moves the images so far, and all later ones, to files. */
+    void spillCounts() throws IOException {
+        while (partitions.size() < PARTITION_COUNT) {
+            partitions.add(new SpillFile(spillDirectory));
+        }
+        for (Object2IntMap.Entry<TableBytes> entry : counts.object2IntEntrySet()) {
+            spillEntry(entry.getKey().table, entry.getKey().bytes, entry.getIntValue());
+        }
+        counts.clear();
+    }
+
+    private void spillEntry(int table, byte[] image, int count) throws IOException {
+        partitions
+                .get(computePartition(tables.get(table), wrapImage(readers, table, image)))
+                .appendEntry(table, image, count);
+    }
+
+    /** The first level keeps neighboring numeric keys together, so that they are also neighbors in the store and in deliveries. */
+    private int computePartition(Table table, Row row) {
+        int column = table.keyColumns().getFirst();
+        if (depth == 0 && table.keyColumns().size() == 1 && row.isLong(column)) {
+            return Math.floorMod(Hashing.addLong(0, row.getLong(column) >> KEY_RANGE_BITS), PARTITION_COUNT);
+        }
+        return ComparisonScanner.computeBucket(table, row, (depth + 1) * PARTITION_BITS) % PARTITION_COUNT;
+    }
+
+    private TableBytes extractKey(TableBytes row) {
+        return new TableBytes(
+                row.table, RowWriter.encodeKey(tables.get(row.table), wrapImage(readers, row.table, row.bytes)));
+    }
+
+    private Row wrapImage(Int2ObjectMap<RowReader> readersByTable, int table, byte[] image) {
+        return readersByTable
+                .computeIfAbsent(
+                        table, (int index) -> new RowReader(tables.get(index).columns()))
+                .wrap(image);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SpillFile partition : partitions) {
+            partition.close();
+        }
+    }
+
+    /** An image or a key, compared by content. */
+    private static final class TableBytes {
+        private final int table;
+        private final byte[] bytes;
+        private final int hash;
+
+        TableBytes(int table, byte[] bytes) {
+            this.table = table;
+            this.bytes = bytes;
+            hash = (int) Hashing.addBytes(table, bytes, 0, bytes.length);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof TableBytes that
+                    && hash == that.hash
+                    && table == that.table
+                    && Arrays.equals(bytes, that.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
+}

@@ -1,0 +1,328 @@
+package dev.slicerelay.capture.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.capture.Activation;
+import dev.slicerelay.capture.CaptureConnections;
+import dev.slicerelay.capture.CatalogRecorder;
+import dev.slicerelay.capture.CatalogState;
+import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.Definitions;
+import dev.slicerelay.capture.FeedPoint;
+import dev.slicerelay.capture.FeedSource;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.capture.Horizon;
+import dev.slicerelay.capture.Horizons;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.capture.LeafRelation;
+import dev.slicerelay.capture.Poll;
+import dev.slicerelay.capture.Retries;
+import dev.slicerelay.capture.RetryLimit;
+import dev.slicerelay.capture.SourceReader;
+import dev.slicerelay.capture.TableLoad;
+import dev.slicerelay.capture.TriggerUpgrader;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.rules.Definition;
+import dev.slicerelay.source.Source;
+import dev.slicerelay.source.Sql;
+import dev.slicerelay.source.StatementPipeline;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link FeedSource} of one relay: its connection, its lease and its share of the journal's maintenance. */
+public final class PostgresFeedSource implements FeedSource, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresFeedSource.class);
+    /** The minimum age of the latest horizon before a poll appends another, whatever the number of relays. */
+    private static final Duration HORIZON_INTERVAL = Duration.ofMillis(15);
+    /** Short, so that the feed reports what it waits for and notices when it is closed. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final long VACUUM_POLL_MILLIS = 2_000;
+
+    private final Source source;
+    private final Options options;
+    private final JournalLease lease;
+    private final JournalMaintainer maintainer;
+    private final FullVacuums vacuums = new FullVacuums();
+    private final TriggerUpgrader triggerUpgrader;
+    private final RetryLimit retryLimit = new RetryLimit(RETRY_TIMEOUT, this::requireOpen);
+    private volatile boolean isClosed;
+    private volatile @Nullable Connection connection;
+
+    // Owned by the background thread.
+    private final ReadContext backgroundContext;
+
+    // Owned by the capture thread.
+    private final ReadContext context;
+    private String coveredSnapshot = "";
+    private Duration clockPeriod = Duration.ZERO;
+    private @Nullable JournalPrefix prefetchedPrefix;
+    private CatalogRecorder.@Nullable CompiledCatalog compiledCatalog;
+
+    /**
+     * The settings of a feed.
+     *
+     * @param readerName identifies the relay's lease on the journal, and should be the same after a restart
+     * @param journalRetention how long the journal keeps records for this relay after it stops
+     * @param spillDirectory holds the temporary files of batches that exceed the memory limit
+     */
+    public record Options(String readerName, Duration journalRetention, Path spillDirectory) {}
+
+    /** {@code lockWaitListener} is told, on the capture thread, about a table lock for which that thread keeps waiting. */
+    public PostgresFeedSource(Source source, Options options, Consumer<SQLException> lockWaitListener) {
+        this.source = source;
+        this.options = options;
+        lease = new JournalLease(options.readerName(), options.journalRetention());
+        maintainer = new JournalMaintainer(source, lease, options.journalRetention());
+        triggerUpgrader = new TriggerUpgrader(source);
+        context = new ReadContext(
+                source,
+                options.spillDirectory(),
+                vacuums,
+                new CopyPreemptions(retryLimit, lease::beginCopy, lockWaitListener),
+                this::recordProgress);
+        backgroundContext = new ReadContext(
+                source,
+                options.spillDirectory(),
+                vacuums,
+                new CopyPreemptions(retryLimit, () -> {}, _ -> {}),
+                this::requireOpen);
+    }
+
+    public void startMaintenance() {
+        maintainer.start();
+        maintainer.scheduleTask(vacuums::observeVacuums, VACUUM_POLL_MILLIS);
+        triggerUpgrader.start();
+    }
+
+    @Override
+    public void connect() throws SQLException {
+        lease.abortCopy();
+        coveredSnapshot = "";
+        prefetchedPrefix = null;
+        abortConnection();
+        connection = CaptureConnections.openConnection(
+                source, Sql.getResource(PostgresFeedSource.class, "feed-settings.sql"));
+        requireOpen();
+        Installation.readRules(getConnection());
+        Installation.requireSameOrigin(getConnection());
+        Horizons.verifyJournal(getConnection());
+    }
+
+    /** On a busy source, the same round trip reads the batches after {@code horizon}. An idle one is spared that query. */
+    @Override
+    public Poll pollSource(long horizon, boolean isBusy) throws SQLException {
+        try (StatementPipeline pipeline = new StatementPipeline(getConnection())) {
+            Horizons.addPoll(pipeline, coveredSnapshot, HORIZON_INTERVAL, clockPeriod);
+            if (isBusy) {
+                JournalPrefix.addStatements(pipeline, horizon);
+            }
+            Poll poll = Horizons.readPoll(pipeline);
+            prefetchedPrefix = isBusy ? JournalPrefix.readResults(pipeline) : null;
+            coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
+            return poll;
+        }
+    }
+
+    @Override
+    public void recordCatalog() throws SQLException {
+        CatalogRecorder.recordCatalog(
+                source,
+                retryLimit,
+                tables -> {
+                    if (!tables.isEmpty()) {
+                        maintainer.submitTask(
+                                _ -> CatalogRecorder.dropTriggers(source, new RetryLimit(RETRY_TIMEOUT), tables));
+                    }
+                },
+                compiled -> compiledCatalog = compiled);
+    }
+
+    @Override
+    public Definitions readDefinitions() throws SQLException {
+        return compiledCatalog != null && compiledCatalog.isCurrent(getConnection())
+                ? compiledCatalog.definitions()
+                : Installation.readDefinitions(source);
+    }
+
+    @Override
+    public History readHistory() throws SQLException {
+        return Installation.readHistory(getConnection());
+    }
+
+    @Override
+    public Optional<SourceReader> resumeReader(Position position, Definition definition) throws SQLException {
+        Optional<Horizon> horizon = Horizons.findHorizon(getConnection(), position);
+        if (horizon.isEmpty()) {
+            return Optional.empty();
+        }
+        return CatalogState.findState(getConnection(), horizon.get().catalogStateId())
+                .filter(state -> state.definitionId() == definition.id())
+                .map(state -> createReader(new FeedPoint(horizon.get(), definition, state)));
+    }
+
+    @Override
+    public SourceReader copySource(ChangeSink sink) throws SQLException {
+        lease.beginRebuild(getConnection());
+        long startNanos = System.nanoTime();
+        LongAdder rowCount = new LongAdder();
+        record Load(FeedPoint point, Set<LeafRelation> omittedRelations) {}
+        Load load = context.preemptions().runPinned(source, Optional.empty(), pinned -> {
+            FeedPoint point = pinned.getPoint();
+            return new Load(
+                    point,
+                    new TableCopier(source, pinned)
+                            .copyTables(
+                                    point.listTables(),
+                                    // Adding a large relation in a batch would be slower than another load.
+                                    TableCopier.PAGES_PER_RANGE,
+                                    () -> beginRebuild(sink, point),
+                                    (table, partition, images) -> {
+                                        recordProgress();
+                                        rowCount.add(images.size());
+                                        sink.loadRows(table, partition, images);
+                                    }));
+        });
+        context.preemptions().resetWaitLimit();
+        LOG.info("Copied {} rows in {} ms", rowCount, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        return createReader(
+                load.omittedRelations.isEmpty()
+                        ? load.point
+                        : copyOmittedRelations(sink, load.point, load.omittedRelations));
+    }
+
+    private static void beginRebuild(ChangeSink sink, FeedPoint point) {
+        LOG.info(
+                "Copying {} tables at horizon {}",
+                point.state().tables().size(),
+                point.horizon().getNumber());
+        sink.beginRebuild(point.definition());
+    }
+
+    /** Writes the batch that adds {@code relations} to the load at {@code start}, and returns its end. The lock that kept them out of the load often belongs to a migration, so the batch may change the definition. */
+    private FeedPoint copyOmittedRelations(ChangeSink sink, FeedPoint start, Set<LeafRelation> relations)
+            throws SQLException {
+        sink.finishPartialLoad(start.horizon().position());
+        for (Definition next = readDefinitions().active();
+                sink.canPrepare(next);
+                next = readDefinitions().active()) {
+            SchemaDiff diff = SchemaDiff.between(start.definition().schema(), next.schema());
+            try (ChangeStager stager = new ChangeStager(context, start, next, new BitSet())) {
+                stager.requireCopies(relations.stream()
+                        .map(relation ->
+                                new LeafRelation(diff.getNextIndex(relation.table()), relation.rootId(), relation.id()))
+                        .filter(relation -> relation.table() != SchemaDiff.ABSENT)
+                        .toList());
+                if (stager.completeChanges(getConnection())) {
+                    if (next.id() != start.definition().id()
+                            || !next.schema().equals(start.definition().schema())) {
+                        sink.changeDefinition(next);
+                    }
+                    stager.emitChanges(sink);
+                    return stager.getEnd();
+                }
+            }
+        }
+        throw Retries.createConflict("the offices table changed during the copy");
+    }
+
+    @Override
+    public TableLoad copyTables(Definition definition, BitSet tables, LongConsumer progress) throws SQLException {
+        return PostgresTableLoad.copyTables(backgroundContext, definition, tables, progress);
+    }
+
+    @Override
+    public Peers reportPreparation(long definitionId, boolean isPrepared, String progress) throws SQLException {
+        return Activation.reportPreparation(getConnection(), options.readerName(), definitionId, isPrepared, progress);
+    }
+
+    @Override
+    public void activateDefinition(long definitionId) throws SQLException {
+        Activation.activateDefinition(getConnection(), definitionId);
+    }
+
+    @Override
+    public void activateUnattendedDefinition() throws SQLException {
+        Activation.activateUnattendedDefinition(getConnection(), options.readerName());
+    }
+
+    @Override
+    public void leaseJournal(long durableHorizon, long readHorizon) {
+        lease.setDurableHorizon(durableHorizon);
+        lease.setReadHorizon(readHorizon);
+    }
+
+    @Override
+    public void setBlocked(boolean isBlocked) {
+        maintainer.setBlocked(isBlocked);
+    }
+
+    /** Returns the reader of the batches after {@code point}, whose catalog state the feed has reached. */
+    JournalReader enterState(FeedPoint point) {
+        triggerUpgrader.setState(point.state());
+        clockPeriod = point.definition().computeClockPeriod();
+        return new JournalReader(source, RecordDecoder.forState(point), options.spillDirectory());
+    }
+
+    Connection getConnection() {
+        return requireNonNull(connection);
+    }
+
+    /** Returns the prefix of the last poll if it has not been used, and otherwise reads the one from {@code horizon}. */
+    JournalPrefix takePrefix(Horizon horizon) throws SQLException {
+        JournalPrefix prefix = prefetchedPrefix;
+        prefetchedPrefix = null;
+        return prefix != null && prefix.horizons().indexOf(horizon) == 0
+                ? prefix
+                : JournalPrefix.queryPrefix(getConnection(), horizon.getNumber());
+    }
+
+    private SourceReader createReader(FeedPoint point) {
+        return new PostgresReader(this, context, point);
+    }
+
+    private void recordProgress() {
+        requireOpen();
+        lease.recordProgress();
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw new CancellationException("the change feed is closed");
+        }
+    }
+
+    private void abortConnection() throws SQLException {
+        Connection current = connection;
+        if (current != null) {
+            current.abort(Runnable::run);
+        }
+    }
+
+    /** Makes the calls in progress fail soon. Any thread may call it, repeatedly. */
+    @Override
+    public void close() {
+        isClosed = true;
+        triggerUpgrader.close();
+        maintainer.close();
+        try {
+            abortConnection();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot abort the connection to the source", e);
+        }
+    }
+}

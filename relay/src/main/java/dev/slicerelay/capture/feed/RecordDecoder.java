@@ -1,0 +1,124 @@
+package dev.slicerelay.capture.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.capture.FeedPoint;
+import dev.slicerelay.capture.LeafRelation;
+import dev.slicerelay.capture.TableFingerprint;
+import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the tuples of the journal query to images of one schema. Not thread-safe. */
+public final class RecordDecoder {
+    private final Schema schema;
+    private final List<LeafRelation> relations;
+    private final List<RecordLayouts> layouts;
+    private final Long2IntMap leafOfRelationId;
+    private final Int2ObjectOpenHashMap<RecordParser> parsers = new Int2ObjectOpenHashMap<>();
+    private final ByteWriter scratch = new ByteWriter();
+
+    /**
+     * The reliable images of a change record.
+     *
+     * @param leaf an index into {@link #getRelations}
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record ChangeRecord(int leaf, byte @Nullable [] oldImage, byte @Nullable [] newImage) {}
+
+    /** Creates a decoder that omits the records of all relations but the keys of {@code layouts}. */
+    RecordDecoder(Schema schema, Map<LeafRelation, RecordLayouts> layouts) {
+        this(schema, List.copyOf(layouts.keySet()), List.copyOf(layouts.values()), new Long2IntOpenHashMap());
+        relations.forEach(relation -> leafOfRelationId.put(relation.id(), leafOfRelationId.size()));
+    }
+
+    private RecordDecoder(
+            Schema schema, List<LeafRelation> relations, List<RecordLayouts> layouts, Long2IntMap leafOfRelationId) {
+        this.schema = schema;
+        this.relations = relations;
+        this.layouts = layouts;
+        this.leafOfRelationId = leafOfRelationId;
+    }
+
+    /** Returns the decoder of the batches after {@code point} that have its catalog state. */
+    public static RecordDecoder forState(FeedPoint point) {
+        Map<LeafRelation, RecordLayouts> layouts = new LinkedHashMap<>();
+        for (LeafRelation relation : point.listRelations(point.listTables())) {
+            TableFingerprint table = point.state().tables().get(relation.table());
+            TableFingerprint.Leaf leaf = requireNonNull(table.leaves().get(relation.id()));
+            layouts.put(relation, new RecordLayouts(leaf, leaf, table.labels()));
+        }
+        return new RecordDecoder(point.definition().schema(), layouts);
+    }
+
+    /** Returns a decoder for another thread. */
+    RecordDecoder copyDecoder() {
+        return new RecordDecoder(schema, relations, layouts, leafOfRelationId);
+    }
+
+    List<LeafRelation> getRelations() {
+        return relations;
+    }
+
+    int countTriggers(int leaf) {
+        return layouts.get(leaf).after().countTriggers();
+    }
+
+    /** Returns the table of each of {@link #getRelations}. */
+    List<Table> listTables() {
+        return relations.stream()
+                .map(relation -> schema.getTable(relation.table()))
+                .toList();
+    }
+
+    /** Adds to {@code reads} what must be read from the source in place of the images that are missing or in doubt. */
+    List<ChangeRecord> decodeTuples(List<JournalTuple> tuples, RequiredReads reads) {
+        List<ChangeRecord> records = new ArrayList<>(tuples.size());
+        for (JournalTuple tuple : tuples) {
+            int leaf = leafOfRelationId.getOrDefault(tuple.relation(), -1);
+            if (leaf < 0) {
+                continue;
+            }
+            if (tuple.oldRow() == null && tuple.newRow() == null) {
+                reads.requireCopy(relations.get(leaf), "one of its rows could not be journaled");
+            } else {
+                records.add(new ChangeRecord(
+                        leaf,
+                        decodeImage(leaf, tuple.oldRow(), tuple.xid(), reads),
+                        decodeImage(leaf, tuple.newRow(), tuple.xid(), reads)));
+            }
+        }
+        return records;
+    }
+
+    private byte @Nullable [] decodeImage(int leaf, @Nullable ByteBuffer text, long xid, RequiredReads reads) {
+        if (text == null) {
+            return null;
+        }
+        LeafRelation relation = relations.get(leaf);
+        RecordParser parser = parsers.get(leaf);
+        if (parser == null) {
+            parser = new RecordParser(schema, relation.table(), layouts.get(leaf));
+            parsers.put(leaf, parser);
+        }
+        byte[] image = parser.parseRecord(text, xid, scratch);
+        if (image == null && !reads.requiresCopy(relation)) {
+            List<List<String>> keys = parser.listCandidateKeys(text, xid);
+            if (keys.isEmpty()) {
+                reads.requireCopy(relation, "the key of one of its records is in doubt");
+            } else {
+                reads.requireKeys(relation, keys);
+            }
+        }
+        return image;
+    }
+}

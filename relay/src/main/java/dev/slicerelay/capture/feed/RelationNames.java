@@ -1,0 +1,32 @@
+package dev.slicerelay.capture.feed;
+
+import dev.slicerelay.capture.Retries;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+
+/** Converts between the object ids and the SQL names of relations. */
+final class RelationNames {
+    private RelationNames() {}
+
+    static Optional<String> findName(Connection connection, long relationId) throws SQLException {
+        return Sql.queryFirstRow(
+                connection,
+                Sql.getResource(RelationNames.class, "read-relation-name.sql"),
+                row -> row.getString(1),
+                relationId);
+    }
+
+    /** A table lock does not prevent renaming the table's schema, after which the name may denote another table. */
+    static void requireSameRelation(Connection connection, String sqlName, long relationId) throws SQLException {
+        if (!Sql.queryRows(
+                        connection,
+                        Sql.getResource(RelationNames.class, "resolve-relation.sql"),
+                        row -> row.getLong(1),
+                        sqlName)
+                .contains(relationId)) {
+            throw Retries.createConflict("the schema of table " + sqlName + " was renamed during its copy");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package dev.slicerelay.ledger.compare;
+
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.ledger.window.DifferenceSink;
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.ComparisonQuery.Scope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the difference between a {@code SliceView} and a remote set of rows, with traffic that follows its size. It merges
+ * the scopes of each {@link TableComparison} into queries with answers of bounded size. Not thread-safe.
+ */
+public final class Comparison implements AutoCloseable {
+    static final int MAX_ANSWER_ENTRY_COUNT = 1 << 19;
+
+    private final SpillBuffer storage;
+    private final List<TableComparison> tables;
+    private final Deque<TableComparison.PendingScope> pending = new ArrayDeque<>();
+    private ComparisonQuery query;
+
+    /** Takes ownership of {@code storage}, and expects the answer to {@code firstQuery}. */
+    public Comparison(SliceHasher hasher, ComparisonQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
+        this.storage = storage;
+        query = firstQuery;
+        tables = IntStream.range(0, hasher.getView().getSchema().tables().size())
+                .mapToObj(table -> new TableComparison(hasher, table, sink, storage))
+                .toList();
+    }
+
+    /** Returns the query that starts a comparison of all tables of {@code schema}. */
+    public static ComparisonQuery createFirstQuery(Schema schema, boolean expectsDifferences) {
+        return new ComparisonQuery(
+                IntStream.range(0, schema.tables().size())
+                        .mapToObj(Scope::forTable)
+                        .toList(),
+                expectsDifferences);
+    }
+
+    /** Returns the query whose answer is expected next. */
+    public ComparisonQuery getQuery() {
+        return query;
+    }
+
+    public boolean isComplete() {
+        return query.scopes().isEmpty();
+    }
+
+    public long getRemoteRowCount() {
+        return tables.stream().mapToLong(TableComparison::getRemoteRowCount).sum();
+    }
+
+    /** Processes the concatenated pages of the answer to {@link #getQuery}. */
+    public void processAnswer(byte[] answer) {
+        ByteReader input = new ByteReader(answer);
+        for (Scope scope : query.scopes()) {
+            pending.addAll(tables.get(scope.table()).processAnswer(scope, input));
+        }
+        List<Scope> scopes = new ArrayList<>();
+        for (long entryCount = 0; entryCount < MAX_ANSWER_ENTRY_COUNT && !pending.isEmpty(); ) {
+            TableComparison.PendingScope next = pending.removeLast();
+            scopes.add(next.scope());
+            entryCount += next.entryCount();
+        }
+        query = new ComparisonQuery(scopes, true);
+    }
+
+    @Override
+    public void close() {
+        storage.close();
+    }
+}

@@ -1,0 +1,54 @@
+package dev.slicerelay.ledger.plan;
+
+import dev.slicerelay.model.ByteReader;
+import dev.slicerelay.protocol.Message.Chunk;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.store.rows.RowImages;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A group that lists its rows.
+ *
+ * @param byKey true if {@code data} holds keys; false if it holds each address as a difference from the previous one,
+ *     which an update follows with its old address
+ */
+record ListedGroup(int table, Operation operation, boolean byKey, int rowCount, ByteBuffer data) implements RowGroup {
+    @Override
+    public List<Reference> readReferences(int firstRow) {
+        ByteReader input = new ByteReader(data.array());
+        List<Reference> references = new ArrayList<>(rowCount - firstRow);
+        long address = RowImages.ABSENT;
+        for (int row = 0; row < rowCount; row++) {
+            byte[] key = byKey ? input.readBytes() : null;
+            address += byKey ? 0 : input.readSigned();
+            long oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+            if (row >= firstRow) {
+                references.add(new Reference(key, address, oldAddress));
+            }
+        }
+        return references;
+    }
+
+    @Override
+    public int getStoredBytes(RowImages images, int rowIndex) {
+        if (byKey) {
+            return 0;
+        }
+        ByteReader input = new ByteReader(data.array());
+        long address = RowImages.ABSENT;
+        long oldAddress = RowImages.ABSENT;
+        for (int row = 0; row <= rowIndex; row++) {
+            address += input.readSigned();
+            oldAddress = operation == Operation.UPDATE ? input.readVarint() : RowImages.ABSENT;
+        }
+        return new Reference(null, address, oldAddress).getStoredBytes(images);
+    }
+
+    @Override
+    public Optional<Chunk> gatherChunk(int firstRow, int maxBytes) {
+        return Optional.empty();
+    }
+}

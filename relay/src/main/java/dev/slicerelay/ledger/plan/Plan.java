@@ -1,0 +1,91 @@
+package dev.slicerelay.ledger.plan;
+
+import dev.slicerelay.io.SpillBuffer;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.Operation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that take one office to its slice at one horizon, in delivery order. It holds about a bit for a shared row and two
+ * bytes for another, on disk if large, and pins only row images, so a slow office does not hold back the key graph.
+ */
+public final class Plan implements AutoCloseable {
+    private final Position target;
+    private final int slot;
+    private final List<StoredGroup> groups;
+    private final SpillBuffer storage;
+    private final List<Runnable> releaseActions;
+
+    record StoredGroup(
+            int table,
+            Operation operation,
+            boolean byKey,
+            int rowCount,
+            SpillBuffer.Handle data,
+            @Nullable SharedRows sharedRows) {
+        RowGroup readGroup(SpillBuffer storage) {
+            byte[] bytes = storage.readBytes(data);
+            return sharedRows == null
+                    ? new ListedGroup(table, operation, byKey, rowCount, ByteBuffer.wrap(bytes))
+                    : SelectedGroup.fromByteArray(sharedRows, operation, bytes);
+        }
+    }
+
+    Plan(Position target, int slot, List<StoredGroup> groups, SpillBuffer storage, List<Runnable> releaseActions) {
+        this.target = target;
+        this.slot = slot;
+        this.groups = groups;
+        this.storage = storage;
+        this.releaseActions = releaseActions;
+    }
+
+    public Position getTarget() {
+        return target;
+    }
+
+    /** Returns the office's slot at the target horizon. */
+    public int getSlot() {
+        return slot;
+    }
+
+    public int getGroupCount() {
+        return groups.size();
+    }
+
+    public long getRowCount() {
+        long count = 0;
+        for (StoredGroup group : groups) {
+            count += group.rowCount();
+        }
+        return count;
+    }
+
+    /** Returns the number of inserts and updates. */
+    public long countUpserts() {
+        long count = 0;
+        for (StoredGroup group : groups) {
+            count += group.operation() == Operation.DELETE ? 0 : group.rowCount();
+        }
+        return count;
+    }
+
+    /** Returns the number of deletes minus the number of inserts in {@code table}. */
+    public long countNetRemovals(int table) {
+        return groups.stream()
+                .filter(group -> group.table() == table && group.operation() != Operation.UPDATE)
+                .mapToLong(group -> group.operation() == Operation.DELETE ? group.rowCount() : -group.rowCount())
+                .sum();
+    }
+
+    public RowGroup readGroup(int index) {
+        return groups.get(index).readGroup(storage);
+    }
+
+    @Override
+    public void close() {
+        releaseActions.forEach(Runnable::run);
+        storage.close();
+    }
+}

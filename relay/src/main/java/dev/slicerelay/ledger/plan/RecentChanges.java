@@ -1,0 +1,116 @@
+package dev.slicerelay.ledger.plan;
+
+import dev.slicerelay.closure.Slices;
+import dev.slicerelay.ledger.window.Batch;
+import dev.slicerelay.ledger.window.BatchWindow;
+import dev.slicerelay.model.Position;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** The batches after an office's cursor, pinned until closed. */
+public final class RecentChanges implements AutoCloseable {
+
+    private final BatchWindow.Pin pin;
+    private final int slot;
+    private final List<Batch> batches = new ArrayList<>();
+    private final Position end;
+
+    private long entryCount;
+    private boolean officeToggled;
+
+    public RecentChanges(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
+        this(pin, slot, findEndHorizon(pin, slot, minEndHorizon, largeEntryCount));
+    }
+
+    public RecentChanges(BatchWindow.Pin pin, int slot, long endHorizon) {
+        this.pin = pin;
+        this.slot = slot;
+        Batch last = pin.getBatch();
+
+        for (Batch batch = last.getNext();
+                batch != null && batch.getPosition().horizon() <= endHorizon;
+                batch = batch.getNext()) {
+            int count = batch.getChanges().countEntries(slot);
+
+            if (count > 0) {
+                batches.add(batch);
+            }
+            entryCount += count;
+            officeToggled |= batch.togglesOffice(slot);
+            last = batch;
+        }
+        end = last.getPosition();
+    }
+
+    /**
+     * Ends the range with its last large batch, if any. Offices plan at different times, and merging each one's later batches
+     * would give them different versions of the same rows, and therefore different chunks.
+     */
+    private static long findEndHorizon(BatchWindow.Pin pin, int slot, long minEndHorizon, int largeEntryCount) {
+        long endHorizon = Long.MAX_VALUE;
+        for (Batch batch = pin.getBatch().getNext(); batch != null; batch = batch.getNext()) {
+            if (batch.getPosition().horizon() >= minEndHorizon
+                    && batch.getChanges().countEntries(slot) > largeEntryCount) {
+                endHorizon = batch.getPosition().horizon();
+            }
+        }
+        return endHorizon;
+    }
+
+    public Position getEnd() {
+        return end;
+    }
+
+    /** Returns an upper bound of the number of changed rows, and so of the cost of planning them. */
+    public long getEntryCount() {
+        return entryCount;
+    }
+
+    /** Returns false if the office needs a catch-up or a reconciliation instead. */
+    public boolean isMergeable() {
+        return !officeToggled
+                && (entryCount < 2 * BatchOverlap.LARGE_ENTRY_COUNT || !BatchOverlap.hasLargeOverlap(batches, slot));
+    }
+
+    public BatchWindow.Pin getPin() {
+        return pin;
+    }
+
+    public int getSlot() {
+        return slot;
+    }
+
+    /**
+     * Writes the net change of all but {@code skippedTables}, as selections from {@code sharedRows} where that pays. The batches may
+     * precede a change of the schema.
+     */
+    public void writeDifference(
+            TableIndexes tableIndexes, BitSet skippedTables, SharedRowStore sharedRows, PlanBuilder builder) {
+        IntUnaryOperator writtenTables = tableId -> {
+            int table = tableIndexes.findIndex(tableId);
+            return table == Slices.NOT_FOUND || skippedTables.get(table) ? Slices.NOT_FOUND : table;
+        };
+        List<BatchCursor> cursors = new ArrayList<>();
+        for (Batch batch : batches) {
+            List<SharedSelection> selections = sharedRows.selectRows(batch, slot, writtenTables);
+            builder.addSelections(selections);
+            // The offices that plan at the same time sort different tables.
+            selections.forEach(selection -> selection.rows().trySortEntries(batch.getChanges()));
+            selections.forEach(selection -> selection.rows().sortEntries(batch.getChanges()));
+            cursors.add(new BatchCursor(batch, slot, selections));
+        }
+        BatchMerger.mergeBatches(cursors, (last, oldAddress, newAddress) -> {
+            int table = writtenTables.applyAsInt(last.getTableId());
+            if (table != Slices.NOT_FOUND) {
+                builder.changeRow(table, last.getRow(), oldAddress, newAddress);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        pin.close();
+    }
+}

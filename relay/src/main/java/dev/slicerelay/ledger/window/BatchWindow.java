@@ -1,0 +1,169 @@
+package dev.slicerelay.ledger.window;
+
+import dev.slicerelay.model.Position;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent batches, from which connected offices are served, and the pins that keep old versions readable.
+ *
+ * <p>A pin is active only while its owner computes. An owner that waits for an office suspends it, and the window revokes a
+ * suspended pin that keeps it over its byte budget. No reader can therefore see a row id or an image being reused.
+ *
+ * <p>This object's monitor guards the mutable state, including that of the pins. Only the capture thread appends and evicts.
+ */
+public final class BatchWindow {
+    /** The objects around a change set, which are all that an empty batch takes. */
+    private static final long BATCH_OVERHEAD_BYTES = 256;
+
+    private final long retentionNanos;
+    private final Map<Long, Batch> batches = new HashMap<>();
+    private final TreeMap<Long, Integer> graphPins = new TreeMap<>();
+    private final TreeMap<Long, Integer> imagePins = new TreeMap<>();
+    private final Set<Pin> suspendedPins = new HashSet<>();
+    private final AtomicLong planBytes = new AtomicLong();
+    private Batch oldest;
+    private volatile Batch head;
+    private long byteCount;
+
+    public BatchWindow(Batch first, Duration retention) {
+        retentionNanos = retention.toNanos();
+        oldest = first;
+        head = first;
+        batches.put(first.getPosition().horizon(), first);
+    }
+
+    /** The oldest horizons at which the key graph and the row images must stay readable. */
+    public record Bounds(long graphHorizon, long imageHorizon) {}
+
+    public Batch getHead() {
+        return head;
+    }
+
+    public synchronized void appendBatch(Batch batch) {
+        batches.put(batch.getPosition().horizon(), batch);
+        byteCount += BATCH_OVERHEAD_BYTES + batch.getByteCount();
+        head.setNext(batch);
+        head = batch;
+    }
+
+    public synchronized @Nullable Batch findBatch(long horizon) {
+        return batches.get(horizon);
+    }
+
+    /** Pins {@code horizon} and all later ones, or returns null if it is not in the window. */
+    public synchronized @Nullable Pin pinHorizon(long horizon) {
+        Batch batch = batches.get(horizon);
+        if (batch == null) {
+            return null;
+        }
+        addPins(graphPins, horizon, 1);
+        return new Pin(batch);
+    }
+
+    /**
+     * Evicts the unpinned batches that have expired, and the oldest batches that no active pin holds until batches and plans fit
+     * in {@code maxByteCount}. Half of that is always left to batches, without which no office could be served live.
+     */
+    public synchronized Bounds evictBatches(long nowNanos, long maxByteCount) {
+        long maxBatchBytes = Math.max(maxByteCount / 2, maxByteCount - planBytes.get());
+        for (Batch next = oldest.getNext(); next != null; next = oldest.getNext()) {
+            long horizon = oldest.getPosition().horizon();
+            boolean isOverBudget = byteCount > maxBatchBytes;
+            if (isOverBudget && graphPins.containsKey(horizon)) {
+                suspendedPins.stream()
+                        .filter(pin -> pin.position.horizon() == horizon)
+                        .toList()
+                        .forEach(Pin::close);
+            }
+            if (graphPins.containsKey(horizon)
+                    || (!isOverBudget && nowNanos - next.getPublishedNanos() < retentionNanos)) {
+                break;
+            }
+            batches.remove(horizon);
+            byteCount -= BATCH_OVERHEAD_BYTES + next.getByteCount();
+            oldest = next;
+        }
+        long graphHorizon = oldest.getPosition().horizon();
+        return new Bounds(
+                graphHorizon, imagePins.isEmpty() ? graphHorizon : Math.min(graphHorizon, imagePins.firstKey()));
+    }
+
+    private synchronized void addPins(Map<Long, Integer> pins, long horizon, int count) {
+        pins.merge(horizon, count, (left, right) -> left + right == 0 ? null : left + right);
+    }
+
+    /** Keeps the batches, row ids and images from one horizon on valid until it is closed or revoked. */
+    public final class Pin implements AutoCloseable {
+        private final Position position;
+
+        /** Null once the pin is closed, because a batch keeps all later ones reachable. */
+        private volatile @Nullable Batch batch;
+
+        private Pin(Batch batch) {
+            this.batch = batch;
+            position = batch.getPosition();
+        }
+
+        public Position getPosition() {
+            return position;
+        }
+
+        public Batch getBatch() {
+            Batch pinned = batch;
+            if (pinned == null) {
+                throw new IllegalStateException("horizon " + position.horizon() + " is no longer pinned");
+            }
+            return pinned;
+        }
+
+        /** Allows the window to revoke this pin. Its owner must read nothing until {@link #tryResume} succeeds. */
+        void suspend() {
+            synchronized (BatchWindow.this) {
+                if (batch != null) {
+                    suspendedPins.add(this);
+                }
+            }
+        }
+
+        /** Ends a suspension, or returns false if the pin was revoked. */
+        boolean tryResume() {
+            synchronized (BatchWindow.this) {
+                suspendedPins.remove(this);
+                return batch != null;
+            }
+        }
+
+        /** Pins only the images, which must still be pinned, beyond the life of this pin, until the returned action runs. */
+        public Runnable retainImages() {
+            return pinImages(position.horizon());
+        }
+
+        /** Counts a plan's memory against the window's budget until the returned action runs. */
+        public Runnable reserveBytes(long reservedBytes) {
+            planBytes.addAndGet(reservedBytes);
+            return () -> planBytes.addAndGet(-reservedBytes);
+        }
+
+        @Override
+        public void close() {
+            synchronized (BatchWindow.this) {
+                if (tryResume()) {
+                    batch = null;
+                    addPins(graphPins, position.horizon(), -1);
+                }
+            }
+        }
+    }
+
+    private Runnable pinImages(long horizon) {
+        addPins(imagePins, horizon, 1);
+        return () -> addPins(imagePins, horizon, -1);
+    }
+}
