@@ -83,11 +83,78 @@ repeated lines, unreferenced members and everyday words. The console's JavaScrip
 `store` and `closure` needed no restructuring. No plumbing was replaced by a library. The candidates, such as an edit
 distance, strongly connected components and a Bloom filter, have 15 to 50 lines each and would add a dependency.
 
+## Third review
+
+A model with no prior knowledge compared the redesigned code with release 0.1.0 (0a2237c). It read the classes that the tables
+below name, and the simulation's checker. The rest was only searched, for repeated lines, unreferenced members, needless `public`
+and method names without a verb.
+
+### Mechanisms
+
+| Ways to | 0a2237c | Now |
+|---|---|---|
+| Update an office (`DeliveryPlanner`) | 7: recent batches, the membership log, a full comparison, a partial one, an audit's repair, a resumed transfer, and the difference between two stores | 6: the difference between two stores is gone. The six draw on three sources: window, log and comparison. |
+| Change a definition (`FeedCursor`) | 6: new indexes, a rename, a re-evaluated predicate, converted and copied columns, a rebuild with a stored difference, and a rebuild with comparisons | 3: new indexes, a preparation and its activation, and a rebuild if the catalog or the offices table's key is another |
+| Apply a delivery (`ApplyStrategy`) | 6: bulk, direct, migrating, checked, immediate, scanned | 6: page merge, bulk, direct, and three levels that isolate refused rows. Migrating is gone, and the page merge is new. |
+
+Only definition changes became much simpler. Applying has as many ways as before, but one selector and one list of fallbacks.
+
+### Structure
+
+| Aspect | 0a2237c | Now | Goal met |
+|---|---|---|---|
+| Packages | 172 of 416 product files public; largest package 35 files | 320 of 742 public. `store`, `ledger`, `capture` and `office.apply` have subpackages. `rules` has 56 files, and `sqlitefile`, `closure` and `capture` have over 40. | No |
+| Decisions | Null, false and an empty `BitSet` | Sealed `LeafAction`, `ApplyStrategy` and `Reconciliation.Scope`. `Ledger` still returns null or false when it cannot catch up. | Partly |
+| State | `isWriteLocked()` as state; shared fields in the graph | Explicit states in `SliceStore`, `FeedCursor` and `Preparation`. `TableGraph`, `Layer` and `Edge` still expose fields. | Partly |
+| Interfaces | `Dialect` had 36 methods; private methods of the driver were called | 15 methods, half of which return a narrow interface; only public ones are called | Yes |
+| Simulation | Its own feed and office database | [The production code](simulation-production-code.md), except for PostgreSQL offices | Yes |
+| Names | Five terms for comparing | Three, which the architecture page defines. Reconciliation and audit stay, because operators see them. | Yes |
+| Explanations | Compressed | Four comments were rewritten. The others were not read systematically. | Unknown |
+
+### Fixes
+
+| Finding | Fix |
+|---|---|
+| The release contained the fault test | The `fault-test` module. The demo ran from the archive without it. |
+| Inspection and inventory; `Mirror`, `Storage`, `Work`, `CredentialMirror` | Comparison; `SliceStore`, `StoreResources`, `DeliveryWork`, `CredentialSynchronizer` |
+| `capture` had 73 files and `ledger` 37 | `capture.feed`; `ledger.window`, `ledger.compare` and `ledger.plan` |
+| `PendingChanges` also encoded its Bloom filter | `ChangeFilter` |
+| A test's port was probed before it was reserved, so a concurrent probe could make its owner's bind fail | The reservation comes first. |
+
+Each split makes classes public. Dividing `capture` into catalog, journal, feed and installation would have opened 25 and made
+a cycle, so only the feed was separated, for 15. Dividing `ledger` opened 7. Moving the planner and the slice queries out of
+`rules` would have opened 9 to move 10, so it stays flat.
+
+No unreferenced method was found. Of 359 pairs of similar passages, the 45 longest were listed, and the three most suspect in
+product code were read. Two are accessors of an interface. In the third, the simulation repeats ten lines of `RulesCompiler`. None was merged.
+
+### The simulation's checker
+
+Each correction in [simulation-production-code.md](simulation-production-code.md) accepts more states. Five accepted too many.
+
+| Correction | It accepted | It now accepts |
+|---|---|---|
+| A table inherits the rows of another by name | The delete of any key, which could hide a leak (P6) | Keys that the office itself reported |
+| A declared parent arrives in an appended part | Any child of a pending parent, in a resumed transfer | A child that arrived before a change of that parent |
+| The first of two versions is stored | Any version of a repeated key | A version that the delivery had before its last |
+| A removed table retains its parents | Any parked or held row too | Retained rows |
+| A restore undoes an acceptance | A move to any history | A move to an ancestor or descendant of the accepted head |
+| A held row has its earlier pending version | That one version, as a retry would write it | The same |
+| A returning table keeps its refused deletes | Rows that the office once held in that table, for the rest of the run | The same |
+| An erasure ends an audit | One error message, after an erasure | The same |
+
+The checker also missed a child of a pending parent if another of its references had no parent at the source. It now checks each
+reference separately.
+
+With these limits, 257 runs passed: seeds 0 to 199, and 57 that earlier failures had been traced with. The 10,000 were not run again.
+
+Seeds cannot pin the rare bugs, because any change to the generator changes every seed. `PendingTableTest`, `PreparationTest` and
+`FailedPreparationTest` test five of them directly, and each test failed with its fix reverted.
+
 ## Open findings
 
-- The release contains the testkit, with the fault test. The demo needs its cluster, its oracle and embedded PostgreSQL.
-- `Dialect` has about 30 methods, for transactions, bulk mode, staging and errors. Several are empty for one database.
-- `ledger` has about 30 classes for three jobs: the log, plans and comparisons. `Ledger` is the entry to all three.
+- The release contains the testkit's `TcpProxy`, because the demo's `LocalCluster` refers to it.
+- `DeliveryLoop` has over 550 lines, and sequences both comparisons and transfers.
 - TableGraph both queues a batch's writes and links rows, and other classes of `closure` read its fields directly.
 - SpoolFile has its own checksummed blocks beside `ChecksummedBlocks`, because it is read while it is appended to.
 - Office's session listener also delays acknowledgements while the machine is contended.
