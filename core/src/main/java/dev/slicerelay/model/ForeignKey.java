@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A foreign key or a reference that the rules declare, by table and column indexes. A row with a NULL in any of
  * {@code childColumns} references nothing.
  *
- * @param enforced whether offices create a constraint for it. Otherwise a row may lack its parent.
+ * @param enforced whether offices hold a row that lacks its parent. They create a constraint too, unless it {@link #foldsCase}.
  * @param where the test that a row must pass to hold the reference; null if every row does
  */
 public record ForeignKey(
@@ -42,6 +42,12 @@ public record ForeignKey(
     /** Returns this key with the indexes of another schema, in which the child table has the same columns. */
     public ForeignKey withEnds(int newChildTable, int newParentTable, List<Integer> newParentColumns) {
         return new ForeignKey(name, newChildTable, childColumns, newParentTable, newParentColumns, enforced, where);
+    }
+
+    /** Returns whether a child may spell its parent's value in another case, which no office database can check. */
+    public boolean foldsCase(Schema schema) {
+        return schema.getTable(parentTable).getColumns(parentColumns).stream()
+                .anyMatch(column -> column.caseFolding() != null);
     }
 
     /** Returns text that identifies what decides a row's parent besides the columns at both ends. It does not depend on names. */

@@ -78,6 +78,11 @@ public final class ReferenceKey {
         return isParentKey;
     }
 
+    /** Returns the columns of which the bytes are an image. */
+    public List<Column> getParentColumns() {
+        return List.of(parentColumns);
+    }
+
     /** Returns whether values that differ in case can be equal. */
     public boolean foldsCase() {
         return !foldings.isEmpty();

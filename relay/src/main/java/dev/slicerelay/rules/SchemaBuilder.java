@@ -176,7 +176,6 @@ final class SchemaBuilder {
                 .distinct();
     }
 
-    /** An office database compares citext by its bytes, so it cannot enforce a key to such a column. */
     private ForeignKey buildForeignKey(Reference key, ForeignKey.@Nullable Where where) {
         SourceTable child = catalog.getTable(key.childId());
         SourceTable parent = catalog.getTable(key.parentId());
@@ -186,9 +185,7 @@ final class SchemaBuilder {
                 getColumnIndexes(child, key.childColumnIds()),
                 getTableIndex(parent),
                 getColumnIndexes(parent, key.parentColumnIds()),
-                !key.declared()
-                        && key.parentColumnIds().stream()
-                                .allMatch(id -> parent.getColumn(id).type().caseFolding() == null),
+                !key.declared(),
                 where);
     }
 

@@ -79,6 +79,19 @@ class DeclaredReferenceTest {
         }
         cluster.runCommand("verify").requireSuccess();
         assertRefusalsPropagate(offices);
+        assertCitextOrphansAreHeld();
+    }
+
+    private void assertCitextOrphansAreHeld() {
+        fixture.commitSql("""
+                ALTER TABLE orders DROP CONSTRAINT orders_email_fkey;
+                INSERT INTO orders (id, branch_id, email) VALUES (10, 'North', 'CY@example.com'), (11, 'South', 'cy@EXAMPLE.com');
+                ALTER TABLE orders ADD FOREIGN KEY (email) REFERENCES customer NOT VALID""");
+        fixture.awaitExceptions("held orders 10", "held orders 11");
+
+        fixture.commitSql("INSERT INTO customer VALUES ('Cy@example.com')");
+        fixture.awaitExactSlices();
+        fixture.awaitExceptions();
     }
 
     /** Note 6 has the id of the parked product, but references an order. Orders 1 and 2 cannot leave. */

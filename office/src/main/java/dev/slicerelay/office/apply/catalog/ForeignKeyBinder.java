@@ -83,6 +83,7 @@ final class ForeignKeyBinder {
                 .getForeignKeysFrom(child.getLocal().name())
                 .stream()
                 .filter(local -> key.enforced()
+                        && !reference.foldsCase()
                         && catalog.isSameTable(local.parent(), parent.getLocal().name())
                         && pairColumns(
                                         child.findColumns(local.childColumns()),

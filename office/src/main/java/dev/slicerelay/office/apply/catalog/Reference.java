@@ -1,11 +1,13 @@
 package dev.slicerelay.office.apply.catalog;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.ReferenceKey;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ public final class Reference {
 
     private final RowReader childReader;
     private final RowReader parentReader;
+    private final String parentName;
 
     private Reference(Schema schema, int index, Map<List<Object>, Integer> targets) {
 
@@ -29,6 +32,7 @@ public final class Reference {
         encoder = ReferenceKey.forForeignKey(schema, foreignKey);
         childReader = new RowReader(schema.getTable(foreignKey.childTable()).columns());
         parentReader = new RowReader(schema.getTable(foreignKey.parentTable()).columns());
+        parentName = schema.getTable(foreignKey.parentTable()).getDisplayName();
         target = targets.computeIfAbsent(
                 List.of(foreignKey.parentTable(), Set.copyOf(foreignKey.parentColumns())), _ -> index);
     }
@@ -47,6 +51,22 @@ public final class Reference {
     /** Returns whether a child may spell the value in another case, so that SQL does not find it. */
     public boolean foldsCase() {
         return encoder.foldsCase();
+    }
+
+    /** Returns whether the key is enforced and {@link #foldsCase}, so that no constraint or index can check it. */
+    public boolean needsCaseFoldedSearch() {
+        return foreignKey.enforced() && foldsCase();
+    }
+
+    /** Returns the label of a result of {@link #encodeChild} or {@link #encodeParent}, which is equal for all spellings. */
+    public String formatLabel(byte[] value) {
+        List<Column> columns = encoder.getParentColumns();
+        Row row = new RowReader(columns).wrap(Arrays.copyOfRange(value, Integer.BYTES, value.length));
+        return Labels.formatLabel(
+                parentName,
+                IntStream.range(0, columns.size())
+                        .mapToObj(index -> ValueCodec.formatValue(columns.get(index), row, index))
+                        .toList());
     }
 
     /** Returns the value that a child row references, or null if it references nothing. */

@@ -88,6 +88,12 @@ final class DeliveryMerge {
     private ChunkConverter getConverter(int tableIndex) throws IOException, SQLException {
         ChunkConverter converter = converters.get(tableIndex);
         if (converter == null) {
+            if (schema.foreignKeys().stream()
+                    .anyMatch(key -> (key.childTable() == tableIndex || key.parentTable() == tableIndex)
+                            && key.enforced()
+                            && key.foldsCase(schema))) {
+                throw new MergeDeclinedException(getTableName(tableIndex), "is at one end of a citext foreign key");
+            }
             Table table = schema.getTable(tableIndex);
             TableMerge merge = createMerge(table, catalog.getLayout(getTableName(tableIndex)));
             validator.watchTable(merge);

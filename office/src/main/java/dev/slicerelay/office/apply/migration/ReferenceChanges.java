@@ -88,11 +88,12 @@ public final class ReferenceChanges {
                                 child.columns().get(column).expression().equals(SchemaMapping.NO_VALUE));
     }
 
-    /** SQL's equality may differ from the source's between two kinds of values, and may not exist between a user's types. */
+    /** SQL's equality may differ from the source's for citext or two kinds of values, and may not exist between a user's types. */
     private boolean mayHaveOrphan(ForeignKey key) throws SQLException {
         Table child = schema.getTable(key.childTable());
         Table parent = schema.getTable(key.parentTable());
-        if (!listKinds(child, key.childColumns()).equals(listKinds(parent, key.parentColumns()))) {
+        if (key.foldsCase(schema)
+                || !listKinds(child, key.childColumns()).equals(listKinds(parent, key.parentColumns()))) {
             return true;
         }
         LocalForeignKey localKey = new LocalForeignKey(

@@ -65,7 +65,7 @@ final class SchemaObjects {
                 .toList();
         schema.foreignKeys().forEach(key -> keyNames.put(key, getForeignKeyName(schema, key)));
         schema.foreignKeys().stream()
-                .filter(ForeignKey::enforced)
+                .filter(this::needsConstraint)
                 .map(keyNames::get)
                 .forEach(names::add);
         indexesByTable.forEach(indexes -> indexes.forEach(index -> names.add(index.name())));
@@ -196,10 +196,14 @@ final class SchemaObjects {
         return definitions;
     }
 
+    private boolean needsConstraint(ForeignKey key) {
+        return key.enforced() && !key.foldsCase(schema);
+    }
+
     boolean isDeclarable(ForeignKey key, LocalCatalog catalog) {
         List<Column> childColumns = schema.getTable(key.childTable()).getColumns(key.childColumns());
         List<Column> parentColumns = schema.getTable(key.parentTable()).getColumns(key.parentColumns());
-        return key.enforced()
+        return needsConstraint(key)
                 && IntStream.range(0, childColumns.size())
                         .allMatch(index -> dialect.getSchemaStatements()
                                         .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index))

@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
 import dev.slicerelay.office.apply.catalog.Labels;
+import dev.slicerelay.office.apply.catalog.Reference;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
@@ -72,11 +73,12 @@ public final class ChangeApplier {
         this.indexNewTables = indexNewTables;
         writer = new ChangeWriter(
                 dialect,
+                new CaseFoldedSearch(dialect, pending),
                 attempt.strategy() instanceof ApplyStrategy.Isolating isolating
                                 && isolating != ApplyStrategy.Isolating.SAVEPOINTS
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
-        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+        checker = new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending);
         if (schema.hasTriggersOrRules()) {
             dialect.getRowStatements().guardReplicatedValues(schema.getTables());
         }
@@ -124,6 +126,9 @@ public final class ChangeApplier {
             return;
         }
         RowBatch rows = RowBatch.fromBlock(ChunkCodec.decodeChunk(schema.getSchema(), chunk));
+        if (!isDelete) {
+            queueCaseFoldedChildren(table, rows);
+        }
         if (table.allowsDirect(chunk.operation())
                 && !isNearPendingChanges(table, isDelete, rows)
                 && (bulkLoad == null ? isDirect(table, chunk) : bulkLoad.prepareChunk(table, chunk, firstRow))) {
@@ -146,6 +151,24 @@ public final class ChangeApplier {
             changes.add(change);
         }
         applyChanges(table, changes);
+    }
+
+    /** Queues the changes that are held because one of {@code rows} was missing, in whatever case they reference it. */
+    private void queueCaseFoldedChildren(BoundTable table, RowBatch rows) throws SQLException {
+        for (ChildLink link : table.getChildLinks()) {
+            Reference reference = link.reference();
+            if (reference == null
+                    || !reference.needsCaseFoldedSearch()
+                    || !pending.mayHaveUpserts(reference.getForeignKey().childTable())) {
+                continue;
+            }
+            for (int index = 0; index < rows.size(); index++) {
+                byte[] value = reference.encodeParent(RowWriter.encodeRow(rows.getRow(index)));
+                if (value != null) {
+                    pending.queueDependents(reference.formatLabel(value));
+                }
+            }
+        }
     }
 
     private boolean isDirect(BoundTable table, Message.Chunk chunk) {

@@ -37,6 +37,7 @@ public final class ChangeWriter {
     private final Dialect dialect;
     private final RowStatements statements;
     private final LocalValues localValues;
+    private final CaseFoldedSearch caseFoldedSearch;
     private final SqlAction checkAfterWrite;
     private long rowCountDelta;
 
@@ -49,11 +50,17 @@ public final class ChangeWriter {
         }
     }
 
-    ChangeWriter(Dialect dialect, SqlAction checkAfterWrite) {
+    ChangeWriter(Dialect dialect, CaseFoldedSearch caseFoldedSearch, SqlAction checkAfterWrite) {
+        this.caseFoldedSearch = caseFoldedSearch;
         this.dialect = dialect;
         this.checkAfterWrite = checkAfterWrite;
         statements = dialect.getRowStatements();
         localValues = new LocalValues(dialect);
+    }
+
+    /** Returns the search whose indexes this writer invalidates. */
+    CaseFoldedSearch getCaseFoldedSearch() {
+        return caseFoldedSearch;
     }
 
     /** Returns the number of rows inserted minus the number deleted. */
@@ -65,9 +72,11 @@ public final class ChangeWriter {
     @Nullable
     SQLException tryAction(SqlAction action) throws SQLException {
         long initialDelta = rowCountDelta;
+        int initialIndexCount = caseFoldedSearch.getCreatedIndexCount();
         SQLException error = dialect.getTransactions().runInSavepoint(action, true);
         if (error != null) {
             rowCountDelta = initialDelta;
+            caseFoldedSearch.invalidateIndexesAfter(initialIndexCount);
             if (!dialect.classifyError(error).isCausedByRow()) {
                 throw error;
             }
@@ -78,6 +87,7 @@ public final class ChangeWriter {
     /** Writes a chunk with no checks. Returns false if some rows were not affected, as the relay had expected. */
     boolean writeChunk(BoundTable table, Message.Chunk chunk, RowBatch rows, boolean hasSecondaryIndexes)
             throws SQLException {
+        caseFoldedSearch.invalidateTable(table);
         int count = switch (chunk.operation()) {
             case INSERT -> loadRows(table, rows, hasSecondaryIndexes);
             case DELETE -> deleteRows(table, rows);
@@ -244,6 +254,7 @@ public final class ChangeWriter {
     }
 
     private void writeBatch(BoundTable table, List<Change> changes) throws SQLException {
+        caseFoldedSearch.invalidateTable(table);
         List<Write> writes = groupWrites(table, changes);
         for (Write write : writes) {
             RowBatch rows = write.createBatch(table);

@@ -70,7 +70,7 @@ final class GroupResolver {
         this.pending = pending;
         this.writer = writer;
         this.indefinitePhase = indefinitePhase;
-        checker = new ReferenceChecker(dialect.getRowStatements(), schema, pending);
+        checker = new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending);
         dependencies = new GroupDependencies(schema, pending, indefinitePhase);
     }
 

@@ -222,7 +222,10 @@ public final class PendingChanges implements AutoCloseable {
 
     /** Queues the changes that the row of {@code blocker} blocks. */
     void queueDependents(Change blocker) throws SQLException {
-        String label = formatLabel(blocker);
+        queueDependents(formatLabel(blocker));
+    }
+
+    void queueDependents(String label) throws SQLException {
         if (filter.mayContainBlocker(label)) {
             getSession()
                     .executeUpdate(
@@ -479,7 +482,8 @@ public final class PendingChanges implements AutoCloseable {
         }
     }
 
-    private SqlSession getSession() throws SQLException {
+    /** Returns the temporary database, with an open transaction. */
+    SqlSession getSession() throws SQLException {
         SqlSession current = session;
         if (current == null) {
             current = SqliteSessions.openSession("file:");

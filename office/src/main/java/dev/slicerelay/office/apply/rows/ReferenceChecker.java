@@ -15,6 +15,7 @@ import dev.slicerelay.office.apply.catalog.Reference;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.rows.CaseFoldedSearch.KeyEnd;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Sets the cause of changes that would leave a row without its parent. It considers only those that need a write. */
 final class ReferenceChecker {
     private final RowStatements statements;
+    private final CaseFoldedSearch caseFoldedSearch;
     private final BoundSchema schema;
     private final PendingChanges pending;
 
@@ -41,8 +43,10 @@ final class ReferenceChecker {
         AFTER_GROUP
     }
 
-    ReferenceChecker(RowStatements statements, BoundSchema schema, PendingChanges pending) {
+    ReferenceChecker(
+            RowStatements statements, CaseFoldedSearch caseFoldedSearch, BoundSchema schema, PendingChanges pending) {
         this.statements = statements;
+        this.caseFoldedSearch = caseFoldedSearch;
         this.schema = schema;
         this.pending = pending;
     }
@@ -85,10 +89,12 @@ final class ReferenceChecker {
                     changes,
                     change -> change.needsWrite()
                             || (change.id != 0 && change.pendingCause == null && link.reference() != null));
-            RowBatch rows = RowBatch.fromImages(
-                    table.getTable().columns(),
-                    groups,
-                    group -> group.getFirst().getImage());
+            RowBatch rows = table.createBatch(groups, group -> group.getFirst().getImage());
+            Reference reference = link.reference();
+            if (reference != null && reference.needsCaseFoldedSearch()) {
+                checkCaseFoldedParents(reference, link.lookup(), groups, rows);
+                continue;
+            }
             BitSet found = findExisting(link.lookup(), rows);
             for (int index = found.nextClearBit(0); index < groups.size(); index = found.nextClearBit(index + 1)) {
                 Row row = rows.getRow(index);
@@ -100,6 +106,24 @@ final class ReferenceChecker {
                 PendingCause pendingCause = link.reference() == null
                         ? PendingCause.forMissingLocalParent(parent)
                         : PendingCause.forMissingParent(parent);
+                groups.get(index).forEach(change -> change.pendingCause = pendingCause);
+            }
+        }
+    }
+
+    /** {@code rows} has the first change of each of {@code groups}. */
+    private void checkCaseFoldedParents(Reference reference, Lookup lookup, List<List<Change>> groups, RowBatch rows)
+            throws SQLException {
+        List<ByteBuffer> values = groups.stream()
+                .map(group -> ByteBuffer.wrap(
+                        requireNonNull(reference.encodeChild(group.getFirst().getImage()))))
+                .toList();
+        Map<ByteBuffer, byte[]> parentKeys =
+                caseFoldedSearch.findRowKeys(KeyEnd.forParent(schema, reference), values, lookup, rows);
+        for (int index = 0; index < groups.size(); index++) {
+            if (!parentKeys.containsKey(values.get(index))) {
+                PendingCause pendingCause = PendingCause.forMissingParent(
+                        reference.formatLabel(values.get(index).array()));
                 groups.get(index).forEach(change -> change.pendingCause = pendingCause);
             }
         }
@@ -125,9 +149,14 @@ final class ReferenceChecker {
                 continue;
             }
             Reference reference = link.reference();
+            // In a cycle, each batch of writes would be followed by another scan for children, whereas a group needs
+            // one.
             if (reference != null
                     && reference.foldsCase()
-                    && (pending.mayHaveChanges(reference.getForeignKey().childTable())
+                    && timing == Timing.BEFORE_SINGLE_WRITE
+                    && ((link.allowsOrphans()
+                                    && pending.mayHaveChanges(
+                                            reference.getForeignKey().childTable()))
                             || schema.getCycle(table.getIndex()) >= 0)) {
                 releasing.forEach(change -> change.pendingCause = PendingCause.forChild(
                         schema.getTable(reference.getForeignKey().childTable())
@@ -137,6 +166,10 @@ final class ReferenceChecker {
                 continue;
             }
             RowBatch rows = table.createBatch(releasing, Change::getStoredImage);
+            if (reference != null && reference.needsCaseFoldedSearch()) {
+                checkCaseFoldedChildren(reference, link.lookup(), releasing, rows, timing);
+                continue;
+            }
             BitSet succeeded = timing == Timing.AFTER_GROUP && successorLookup != null
                     ? findExisting(successorLookup, rows)
                     : new BitSet();
@@ -147,6 +180,33 @@ final class ReferenceChecker {
                             link.labelMapper().mapRow(result), link.reference() == null && !isDeferred(link, change));
                 }
             });
+        }
+    }
+
+    /** {@code rows} has the stored images of {@code changes}. */
+    private void checkCaseFoldedChildren(
+            Reference reference, Lookup lookup, List<Change> changes, RowBatch rows, Timing timing)
+            throws SQLException {
+        List<ByteBuffer> values = changes.stream()
+                .map(change -> ByteBuffer.wrap(requireNonNull(reference.encodeParent(change.getStoredImage()))))
+                .toList();
+        KeyEnd childEnd = KeyEnd.forChild(schema, reference);
+        Map<ByteBuffer, byte[]> childKeys = caseFoldedSearch.findRowKeys(childEnd, values, lookup, rows);
+        if (timing == Timing.AFTER_GROUP) {
+            // Even a primary key can have a successor, which spells it in another case.
+            childKeys
+                    .keySet()
+                    .removeAll(caseFoldedSearch
+                            .findRowKeys(
+                                    KeyEnd.forParent(schema, reference), List.copyOf(childKeys.keySet()), null, rows)
+                            .keySet());
+        }
+        for (int index = 0; index < changes.size(); index++) {
+            byte[] childKey = childKeys.get(values.get(index));
+            if (childKey != null) {
+                changes.get(index).pendingCause = PendingCause.forChild(
+                        Labels.formatLabel(childEnd.table().getTable(), childKey), false);
+            }
         }
     }
 

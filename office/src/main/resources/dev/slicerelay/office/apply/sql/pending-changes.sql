@@ -33,6 +33,9 @@ CREATE INDEX provision_value ON provision (value);
 -- The values on which each change of the active group depends.
 CREATE TABLE dependency (value BLOB, change_id INTEGER, PRIMARY KEY (value, change_id)) WITHOUT ROWID;
 
+-- The indexes of CaseFoldedSearch: for each case-folded value of a table, one row that has it.
+CREATE TABLE folded_value (index_id INTEGER, value BLOB, row_key BLOB NOT NULL, PRIMARY KEY (index_id, value)) WITHOUT ROWID;
+
 -- The changes to delete from the exception table.
 CREATE TABLE removal (change_id INTEGER PRIMARY KEY, table_index INTEGER NOT NULL);
 
