@@ -137,7 +137,7 @@ public final class OfficeWaiter {
             Sql.executeUpdate(
                     connection,
                     "INSERT INTO slicerelay.awaited_horizon (number) VALUES (?)"
-                            + " ON CONFLICT (singleton) DO UPDATE SET number = excluded.number",
+                            + " ON CONFLICT (singleton) DO UPDATE SET number = greatest(awaited_horizon.number, excluded.number)",
                     target.horizon());
         }
     }

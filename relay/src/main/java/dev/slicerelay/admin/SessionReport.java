@@ -108,10 +108,21 @@ record SessionReport(
     }
 
     SessionReport withLag(long newLagMillis, boolean isUpToDate) {
+        return withProgress(applied, current, newLagMillis, isUpToDate);
+    }
+
+    /** Returns whether only the positions, and a lag that is too short to measure, distinguish this report from {@code earlier}. */
+    boolean differsOnlyInPositions(SessionReport earlier) {
+        return lagMillis < LagTracker.RESOLUTION_MILLIS
+                && withProgress(earlier.applied, earlier.current, 0, upToDate).equals(earlier);
+    }
+
+    private SessionReport withProgress(
+            Position newApplied, Position newCurrent, long newLagMillis, boolean isUpToDate) {
         return new SessionReport(
                 phase,
-                applied,
-                current,
+                newApplied,
+                newCurrent,
                 newLagMillis,
                 isUpToDate,
                 silenceMillis,

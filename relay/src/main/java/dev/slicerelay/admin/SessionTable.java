@@ -25,6 +25,7 @@ final class SessionTable {
     private final ExceptionQueue exceptions;
     private final ConfirmationLog confirmations = new ConfirmationLog();
     private final Map<String, TrackedSession> sessions = new HashMap<>();
+    private long lastChangeCount;
 
     /** The status of a session at the {@link System#nanoTime} {@code nanos}. */
     record Observation(SessionStatus status, long nanos) {}
@@ -82,6 +83,9 @@ final class SessionTable {
             throws SQLException {
         operations.findConfirmedPosition().ifPresent(confirmations::addConfirmation);
         sessions.values().forEach(session -> session.updateLag(confirmations, clock, operations));
+        long changeCount = operations.getState().changeCount();
+        sessions.values().forEach(session -> session.updateIdlePosition(operations, changeCount != lastChangeCount));
+        lastChangeCount = changeCount;
         long connectedCount =
                 sessions.values().stream().filter(TrackedSession::isConnected).count();
         long intervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, connectedCount * PROGRESS_INTERVAL_PER_OFFICE_NANOS);

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An office's latest session with this relay. After it has closed, its lag is still kept current. Not thread-safe. */
 final class TrackedSession {
+    /** How often the position is written while the source is idle, but time windows add horizons. */
+    private static final long IDLE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private final String officeId;
     private final long connectedMicros;
     private final ProcessHistory processes;
@@ -19,6 +22,9 @@ final class TrackedSession {
     private boolean interrupted;
     private @Nullable SessionReport storedReport;
     private long storedNanos;
+
+    /** The latest horizon with the slice of {@link #storedReport}, or {@code Position.NONE} if the source has changed since. */
+    private Position idlePosition = Position.NONE;
 
     private TrackedSession(
             String officeId, long connectedMicros, ProcessHistory processes, SessionReport report, long completeNanos) {
@@ -122,6 +128,16 @@ final class TrackedSession {
         }
     }
 
+    /** {@code sourceChanged} states that the relay has received a row change since the last call. */
+    void updateIdlePosition(RelayOperations operations, boolean sourceChanged) {
+        if (sourceChanged || report.current().equals(Position.NONE)) {
+            idlePosition = Position.NONE;
+        } else if (!idlePosition.equals(Position.NONE)
+                && idlePosition.horizon() < report.current().horizon()) {
+            idlePosition = operations.skipUnrelatedHorizons(officeId, idlePosition);
+        }
+    }
+
     /** Returns whether the report must be written, if routine progress is written every {@code intervalNanos}. */
     boolean isDue(long awaitedHorizon, long intervalNanos) {
         SessionReport stored = storedReport;
@@ -130,12 +146,20 @@ final class TrackedSession {
         }
         boolean reachedHorizon = stored.current().horizon() < awaitedHorizon
                 && awaitedHorizon <= report.current().horizon();
-        return reachedHorizon || ((!connected || seenNanos - storedNanos >= intervalNanos) && !report.equals(stored));
+        boolean isIdle = awaitedHorizon <= stored.current().horizon()
+                && !idlePosition.equals(Position.NONE)
+                && report.current().epoch() == stored.current().epoch()
+                && report.current().horizon() <= idlePosition.horizon()
+                && report.differsOnlyInPositions(stored);
+        long dueIntervalNanos = isIdle ? IDLE_INTERVAL_NANOS : intervalNanos;
+        return reachedHorizon
+                || ((!connected || seenNanos - storedNanos >= dueIntervalNanos) && !report.equals(stored));
     }
 
     void markStored() {
         storedReport = report;
         storedNanos = seenNanos;
+        idlePosition = report.current();
     }
 
     void markUnstored() {

@@ -2,6 +2,8 @@ package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
@@ -61,6 +63,29 @@ class TimeWindowTest {
         offline.start();
         fixture.awaitExactSlices();
         cluster.runCommand("verify").requireSuccess();
+    }
+
+    @Test
+    void clockHorizonWritesNoStateOfAnUnaffectedOffice() {
+        Database source = fixture.getSource();
+        source.execute(
+                "CREATE TABLE branch (id int PRIMARY KEY, opened_at timestamptz); INSERT INTO branch VALUES (1, now())");
+        fixture.installRules(
+                "{offices: branch, rules: [{table: branch, all_offices: true, where: opened_at <= now()}]}");
+        cluster.startRelay();
+        cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+
+        // Routine progress is written within a second.
+        Polling.waitUntil(
+                "a horizon has gone unreported for 5 s", ClusterFixture.TIMEOUT, () -> source.queryLong("""
+                SELECT count(*) FROM slicerelay.horizon, slicerelay.office_state
+                WHERE number > (report::json #>> '{current,horizon}')::bigint AND created_at < now() - interval '5 s'""") > 0);
+
+        JsonNode status = fixture.readJson("status").path("offices").path(0);
+        assertThat(status.path("state").asText()).isEqualTo("live");
+        assertThat(status.path("lagMillis").asLong(-1)).isZero();
+        fixture.awaitExactSlices();
     }
 
     /** Makes the next offer replace {@code offerId} in three seconds. */
