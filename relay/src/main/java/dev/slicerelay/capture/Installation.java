@@ -5,6 +5,7 @@ import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.RulesRewriter;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Installer} stored. Each method throws {@link ConfigurationException} if that is unusable. */
 public final class Installation {
@@ -49,16 +51,21 @@ public final class Installation {
         }
     }
 
-    /** Returns the installed rules file, or the {@code previous} one, also from a schema that awaits its migration. */
+    /** Returns the installed rules file, or the {@code previous} one, with current names, also from a schema that awaits its migration. */
     public static Optional<String> findRulesText(Source source, boolean previous) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            return SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
+            record BoundText(String text, @Nullable String bindings) {}
+            Optional<BoundText> stored = SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
                     ? Optional.empty()
                     : Sql.queryFirstRow(
                             connection,
                             Sql.getResource(Installation.class, "read-rules-text.sql"),
-                            row -> row.getString(1),
-                            previous ? "previous_rules" : "rules");
+                            row -> new BoundText(row.getString(1), row.getString(2)),
+                            previous ? "previous_" : "");
+            return stored.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(RulesRewriter.updateNames(
+                            connection, stored.get().text(), stored.get().bindings()));
         }
     }
 

@@ -81,13 +81,14 @@ record Bindings(
         }
     }
 
-    /** Keeps the exclusions, against which init checks its file. Ids in version 1 are those of the catalog. */
+    /** Keeps the names and exclusions, against which init checks its file. Ids in version 1 are those of the catalog. */
     private static Bindings migrateVersion1(JsonNode tree) {
         Bindings bindings = createEmpty(tree.path("catalogId").asLong(), 0);
         tree.path("tables").forEachEntry((key, table) -> {
             long relationId = table.path("id").asLong();
             BoundTable bound = bindings.tables.computeIfAbsent(
                     key.replaceFirst(" \\(replacement\\)$", ""), _ -> BoundTable.createEmpty(relationId));
+            table.path("columns").forEachEntry((name, number) -> bound.columns.putIfAbsent(name, number.asInt()));
             table.path("excludedColumns").forEachEntry((name, numbers) -> {
                 BoundExclusion exclusion = bound.exclusions.computeIfAbsent(name, _ -> BoundExclusion.createEmpty());
                 numbers.forEach(number -> exclusion.attributes.add(new Attribute(relationId, number.asInt())));

@@ -9,7 +9,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.installation (
     -- Until then, polling relays leave the next horizon number to a caller that needs it for a pinned snapshot.
     reserved_until timestamptz
 );
-ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS previous_rules text;
+ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS previous_rules text, ADD COLUMN IF NOT EXISTS previous_bindings text;
 INSERT INTO slicerelay.installation (format_version) VALUES (0) ON CONFLICT DO NOTHING;
 
 -- See DeliveryPolicy and PauseStore. A row of office_pause overrides all_paused.

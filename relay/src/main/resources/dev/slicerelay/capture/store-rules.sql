@@ -1,6 +1,7 @@
 -- A new revision leads to a new catalog state, which equal rules also need if another release compiled them differently.
 UPDATE slicerelay.installation SET rules = new_rules, bindings = new_bindings, rules_revision = rules_revision + 1,
-    previous_rules = CASE WHEN rules <> new_rules THEN rules ELSE previous_rules END
+    previous_rules = CASE WHEN rules <> new_rules THEN rules ELSE previous_rules END,
+    previous_bindings = CASE WHEN rules <> new_rules THEN bindings ELSE previous_bindings END
 FROM (VALUES (?, ?, ?::bigint)) input(new_rules, new_bindings, definition_id)
 WHERE (rules, bindings) IS DISTINCT FROM (new_rules, new_bindings)
     OR definition_id <> (

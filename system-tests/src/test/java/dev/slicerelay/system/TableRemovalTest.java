@@ -67,6 +67,22 @@ final class TableRemovalTest {
     }
 
     @Test
+    void showsInstalledAndPreviousRulesWithCurrentNames() {
+        String excludingRules = RULES + "tables: {product: {exclude_columns: [name]}}";
+        fixture.installRules(excludingRules);
+        fixture.installRules(RULES);
+
+        fixture.commitSql("ALTER TABLE sale RENAME TO purchase; ALTER TABLE product RENAME name TO title");
+
+        assertThat(cluster.runHelperCommand("rules", "show").requireSuccess())
+                .isEqualTo(RULES.replace("sale", "purchase"));
+        String previous =
+                cluster.runHelperCommand("rules", "show", "--previous").requireSuccess();
+        assertThat(previous).contains("purchase", "exclude_columns: [title]");
+        assertThat(runInit(previous).requireSuccess()).contains("lose 1 column");
+    }
+
+    @Test
     void refusesTableRemovalWhenInstalledRulesNoLongerCompile() {
         fixture.installRules(RULES);
         fixture.commitSql("ALTER TABLE branch_list DROP branch_id");
