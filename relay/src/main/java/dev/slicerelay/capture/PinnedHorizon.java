@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -230,7 +231,7 @@ public final class PinnedHorizon {
      */
     public void shareSnapshot(Connection other) throws SQLException {
         watchdog.addSession(other);
-        Sql.executeScript(other, importStatement + String.join(";", lockStatements.values()));
+        Sql.executeScript(other, importStatement + String.join(";", new LinkedHashSet<>(lockStatements.values())));
     }
 
     /** Follows a read, because output functions use the latest enum labels and composite types, whatever the snapshot is. */

@@ -24,6 +24,9 @@ public final class TriggerUpgrader implements AutoCloseable {
             Thread.ofPlatform().name("trigger-upgrade").daemon().factory());
     private volatile List<Long> tableIds = List.of();
 
+    /** Owned by the executor's thread. */
+    private String lastFailure = "";
+
     public TriggerUpgrader(Source source) {
         this.source = source;
     }
@@ -49,7 +52,9 @@ public final class TriggerUpgrader implements AutoCloseable {
             new Triggers(connection, Horizons.COMMAND_RETRY_LIMIT)
                     .createTriggers(Triggers.findUncapturedTables(connection, ids, true));
         } catch (SQLException e) {
-            LOG.atLevel(executor.isShutdown() || Source.isConnectionFailure(e) ? Level.DEBUG : Level.INFO)
+            boolean isRepeated = lastFailure.equals(e.getMessage());
+            lastFailure = String.valueOf(e.getMessage());
+            LOG.atLevel(isRepeated || executor.isShutdown() || Source.isConnectionFailure(e) ? Level.DEBUG : Level.INFO)
                     .log("Replacing a capture trigger failed and will be retried: {}", e.getMessage());
         }
     }

@@ -1,14 +1,28 @@
+-- The relation through which this role locks and reads the rows of relation. A partition that another role has created inherits
+-- no privilege, but PostgreSQL checks only the table that a statement names.
+CREATE OR REPLACE FUNCTION slicerelay.get_access_relation(relation oid) RETURNS regclass LANGUAGE sql STABLE AS $$
+    SELECT coalesce((
+        SELECT pg_partition_root(oid) FROM pg_class WHERE oid = relation AND relispartition
+            AND (NOT has_table_privilege(oid, 'SELECT') OR NOT has_schema_privilege(relnamespace, 'USAGE') OR row_security_active(oid))
+    ), relation::regclass)
+$$;
+
+-- The operand of LOCK TABLE or FROM that covers relation. It may cover the other partitions of its table too.
+CREATE OR REPLACE FUNCTION slicerelay.format_access_target(relation oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN id = relation THEN 'ONLY ' ELSE '' END || id FROM slicerelay.get_access_relation(relation) id
+$$;
+
 -- Locks each of relations that is not locked against reads, without waiting, and returns it with the statement that does the same.
 CREATE OR REPLACE FUNCTION slicerelay.lock_available_relations(relations oid[]) RETURNS TABLE (id oid, statement text)
 LANGUAGE plpgsql AS $$
 BEGIN
     FOREACH id IN ARRAY relations LOOP
         BEGIN
-            statement := format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE NOWAIT', id::regclass);
+            statement := format('LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT', slicerelay.format_access_target(id));
             EXECUTE statement;
             RETURN NEXT;
-        -- A dropped relation has a number in place of its name.
-        EXCEPTION WHEN lock_not_available OR syntax_error OR undefined_table OR invalid_schema_name THEN
+        -- A dropped relation has a number in place of its name. Another role's partition is inaccessible once it is detached.
+        EXCEPTION WHEN lock_not_available OR syntax_error OR undefined_table OR invalid_schema_name OR insufficient_privilege THEN
             CONTINUE;
         END;
     END LOOP;
@@ -27,9 +41,10 @@ BEGIN
     EXECUTE format('
         WITH span AS MATERIALIZED (SELECT slicerelay.subtract_snapshots(pg_current_snapshot(), $2) AS ids)
         SELECT EXISTS (
-            SELECT FROM (SELECT tableoid, xmin::text::bigint AS id FROM ONLY %s LIMIT 100000) sample
-            WHERE tableoid = $1 AND id > 2
-                AND (id - (SELECT lower(ids) FROM span)) & 4294967295 >= (SELECT upper(ids) - lower(ids) FROM span))', relation)
+            SELECT FROM (SELECT xmin::text::bigint AS id FROM %s WHERE tableoid = $1 LIMIT 100000) sample
+            WHERE id > 2
+                AND (id - (SELECT lower(ids) FROM span)) & 4294967295 >= (SELECT upper(ids) - lower(ids) FROM span))',
+        slicerelay.format_access_target(relation))
     INTO has_row USING relation, earlier;
     -- This releases the lock.
     RAISE raise_exception;

@@ -1,3 +1,8 @@
+-- A table and those of its partitions that this role owns. DDL on the table locks the others itself.
+CREATE OR REPLACE FUNCTION slicerelay.list_owned_relations(root oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
+    SELECT id FROM slicerelay.list_relations(root) id WHERE id = root OR (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = id)
+$$;
+
 CREATE OR REPLACE FUNCTION slicerelay.lock_relation(relation regclass, lock_mode text, deadline timestamptz) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -29,7 +34,7 @@ BEGIN
     PERFORM slicerelay.lock_relation(root, lock_mode, deadline);
     SELECT least(deadline, coalesce(min(waitstart), clock_timestamp()) + 0.8 * deadlock_timeout) INTO deadline
     FROM pg_locks WHERE waitstart > clock_timestamp() - deadlock_timeout;
-    PERFORM slicerelay.lock_relation(id, lock_mode, deadline) FROM slicerelay.list_relations(root) id;
+    PERFORM slicerelay.lock_relation(id, lock_mode, deadline) FROM slicerelay.list_owned_relations(root) id;
 END $$;
 
 -- Users' event triggers may depend on the database's search path, so statement must qualify its names. A commit that waited
@@ -84,8 +89,14 @@ DECLARE
     trigger_relation regclass;
     trigger_name text;
     original_versions text[];
+    other_partition regclass := (SELECT slicerelay.list_relations(root) EXCEPT SELECT slicerelay.list_owned_relations(root) LIMIT 1);
 BEGIN
-    PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_relations(root) id;
+    IF other_partition IS NOT NULL AND NOT slicerelay.is_captured(root) THEN
+        RAISE insufficient_privilege USING MESSAGE = format(
+            'cannot replace the capture trigger of table %s, because another role owns a partition; run: ALTER TABLE %s OWNER TO %s',
+            root, other_partition, (SELECT relowner::regrole FROM pg_class WHERE oid = root));
+    END IF;
+    PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_owned_relations(root) id;
     IF NOT slicerelay.is_captured(root) THEN
         PERFORM slicerelay.lock_table(root, 'SHARE ROW EXCLUSIVE', timeout_millis);
     END IF;
@@ -121,7 +132,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     trigger_name text;
 BEGIN
-    PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_relations(root) id;
+    PERFORM slicerelay.cancel_autovacuum(id) FROM slicerelay.list_owned_relations(root) id;
     PERFORM slicerelay.lock_table(root, 'ACCESS EXCLUSIVE', timeout_millis);
     FOR trigger_name IN
         SELECT name FROM slicerelay.capture_trigger JOIN pg_trigger t ON tgrelid = relation AND tgname = name

@@ -5,7 +5,10 @@ DECLARE
     middle integer := cardinality(row_ids) / 2;
 BEGIN
     BEGIN
-        EXECUTE format('SELECT sum(pg_column_size(%I)) FROM ONLY %s WHERE ctid = ANY ($1)', column_name, relation) USING row_ids;
+        EXECUTE format('SELECT sum(pg_column_size(%I)) FROM %s WHERE ctid = ANY ($1) AND tableoid = $2', column_name, (
+            SELECT CASE WHEN relispartition AND NOT pg_has_role(relowner, 'USAGE')
+                THEN pg_partition_root(oid)::text ELSE 'ONLY ' || relation END
+            FROM pg_class WHERE oid = relation)) USING row_ids, relation;
         RETURN '{}';
     EXCEPTION WHEN data_exception OR feature_not_supported OR program_limit_exceeded OR syntax_error THEN
         IF middle = 0 THEN

@@ -20,8 +20,12 @@ SELECT tree.id, tree.root_id, n.nspname, c.relname,
        c.oid IN (
            SELECT conrelid FROM pg_constraint k WHERE contype = 'f' AND (to_jsonb(k) ->> 'conperiod')::boolean
        ) AS temporal_reference,
-       pg_has_role(c.relowner, 'USAGE') AS owned,
-       c.relrowsecurity AND row_security_active(c.oid) AS row_security
+       -- A partition is read through its root if necessary, so only the creation of its capture trigger needs its owner.
+       pg_has_role(c.relowner, 'USAGE') OR c.relispartition AND EXISTS (
+           SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace pn ON pn.oid = pronamespace
+           WHERE tgrelid = c.oid AND tgparentid <> 0 AND tgenabled = 'A' AND pn.nspname = 'slicerelay'
+       ) AS owned,
+       c.relrowsecurity AND NOT c.relispartition AND row_security_active(c.oid) AS row_security
 FROM tree
 JOIN pg_class c ON c.oid = tree.id
 JOIN pg_namespace n ON n.oid = c.relnamespace

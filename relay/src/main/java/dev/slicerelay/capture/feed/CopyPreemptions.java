@@ -64,9 +64,9 @@ final class CopyPreemptions {
     private void awaitLock(Connection snapshot, Connection writer, LeafRelation relation) throws SQLException {
         long deadlineNanos = System.nanoTime() + LOCK_TIMEOUT.toNanos();
         String script = Sql.getResource(CopyPreemptions.class, "await-relation.sql");
-        for (Optional<String> name = RelationNames.findName(writer, relation.id());
+        for (Optional<String> name = RelationNames.findAccessTarget(writer, relation.id());
                 name.isPresent();
-                name = RelationNames.findName(writer, relation.id())) {
+                name = RelationNames.findAccessTarget(writer, relation.id())) {
             try {
                 Sql.executeScript(snapshot, String.format(Locale.ROOT, script, name.get()));
                 return;
@@ -76,11 +76,12 @@ final class CopyPreemptions {
                 }
             }
             snapshot.rollback();
+            SQLException failure = Retries.createLockFailure(name.get().replaceFirst("^ONLY ", ""));
             retryLimit.cancellationCheck().run();
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw Retries.createLockFailure(name.get());
+                throw failure;
             }
-            lockWaitListener.accept(Retries.createLockFailure(name.get()));
+            lockWaitListener.accept(failure);
         }
     }
 

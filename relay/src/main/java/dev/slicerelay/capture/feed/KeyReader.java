@@ -56,7 +56,8 @@ final class KeyReader {
     boolean rereadKeys(List<List<String>> keys, RowSink sink) throws SQLException {
         CopyText keyText = CopyText.forKeys(schema.getTable(relation.table()));
         keys.forEach(key -> sink.deleteRow(relation.table(), relation.getPartition(), keyText.parseValues(key::get)));
-        String sqlName = RelationNames.findName(connection, relation.id()).orElseThrow();
+        String accessTarget =
+                RelationNames.findAccessTarget(connection, relation.id()).orElseThrow();
         Sql.executeScript(connection, Sql.getResource(KeyReader.class, "copy-settings.sql"));
         Savepoint savepoint = connection.setSavepoint();
         boolean isComplete = true;
@@ -66,7 +67,8 @@ final class KeyReader {
                         connection,
                         schema,
                         relation.table(),
-                        formatFromClause(sqlName, keys.subList(start, Math.min(keys.size(), start + KEYS_PER_QUERY))),
+                        formatFromClause(
+                                accessTarget, keys.subList(start, Math.min(keys.size(), start + KEYS_PER_QUERY))),
                         image -> sink.upsertRow(relation.table(), relation.getPartition(), image));
             }
         } catch (SQLException e) {
@@ -77,12 +79,12 @@ final class KeyReader {
             isComplete = false;
         }
         connection.releaseSavepoint(savepoint);
-        RelationNames.requireSameRelation(connection, sqlName, relation.id());
+        RelationNames.requireSameRelation(connection, accessTarget, relation.id());
         pinned.requireUnchangedTypes(List.of(relation));
         return isComplete;
     }
 
-    private String formatFromClause(String sqlName, List<List<String>> keys) {
+    private String formatFromClause(String accessTarget, List<List<String>> keys) {
         String values = keys.stream()
                 .map(key -> joinColumns(
                         ",",
@@ -93,7 +95,8 @@ final class KeyReader {
                 " AND ",
                 column -> "member." + Statements.quoteIdentifier(columnNames[column]) + " OPERATOR("
                         + types.get(column).operatorSchema() + ".=) key.column" + (column + 1));
-        return "ONLY " + sqlName + " member, (VALUES " + values + ") key WHERE " + condition;
+        return accessTarget + " member, (VALUES " + values + ") key WHERE member.tableoid = " + relation.id()
+                + "::oid AND " + condition;
     }
 
     private String joinColumns(String delimiter, IntFunction<String> textOfColumn) {

@@ -80,7 +80,8 @@ final class PostgresTableLoad implements TableLoad {
                 String name =
                         Statements.quoteIdentifier(table.namespace()) + "." + Statements.quoteIdentifier(table.name());
                 try {
-                    Sql.executeScript(connection, "BEGIN;" + String.format(Locale.ROOT, script, name) + ";COMMIT");
+                    Sql.executeScript(
+                            connection, "BEGIN;" + String.format(Locale.ROOT, script, "ONLY " + name) + ";COMMIT");
                 } catch (SQLException e) {
                     throw Retries.isLockUnavailable(e) ? Retries.createLockFailure(table.getDisplayName()) : e;
                 }

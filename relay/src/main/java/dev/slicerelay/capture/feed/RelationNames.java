@@ -10,7 +10,8 @@ import java.util.Optional;
 final class RelationNames {
     private RelationNames() {}
 
-    static Optional<String> findName(Connection connection, long relationId) throws SQLException {
+    /** Returns the operand of LOCK TABLE or FROM for {@code relationId}. It may cover other partitions too. */
+    static Optional<String> findAccessTarget(Connection connection, long relationId) throws SQLException {
         return Sql.queryFirstRow(
                 connection,
                 Sql.getResource(RelationNames.class, "read-relation-name.sql"),
@@ -19,14 +20,16 @@ final class RelationNames {
     }
 
     /** A table lock does not prevent renaming the table's schema, after which the name may denote another table. */
-    static void requireSameRelation(Connection connection, String sqlName, long relationId) throws SQLException {
+    static void requireSameRelation(Connection connection, String accessTarget, long relationId) throws SQLException {
         if (!Sql.queryRows(
                         connection,
                         Sql.getResource(RelationNames.class, "resolve-relation.sql"),
-                        row -> row.getLong(1),
-                        sqlName)
-                .contains(relationId)) {
-            throw Retries.createConflict("the schema of table " + sqlName + " was renamed during its copy");
+                        row -> row.getBoolean(1),
+                        accessTarget,
+                        relationId)
+                .contains(true)) {
+            throw Retries.createConflict(
+                    "the name \"" + accessTarget + "\" ceased to cover relation " + relationId + " during its copy");
         }
     }
 }

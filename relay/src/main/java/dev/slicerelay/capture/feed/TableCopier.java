@@ -36,7 +36,8 @@ final class TableCopier {
         void acceptRows(int table, int partition, List<byte[]> images);
     }
 
-    private record Relation(LeafRelation leaf, String sqlName, long pageCount) {}
+    private record Relation(
+            LeafRelation leaf, String accessTarget, long pageCount, String sqlName, String rowCondition) {}
 
     private record PageRange(Relation relation, long firstPage) {}
 
@@ -85,7 +86,12 @@ final class TableCopier {
         Map<Boolean, List<Relation>> byLargeSize = Sql.queryRows(
                         pinned.getConnection(),
                         Sql.getResource(TableCopier.class, "read-page-counts.sql"),
-                        row -> new Relation(leaves.get(row.getInt(1)), row.getString(2), row.getLong(3)),
+                        row -> new Relation(
+                                leaves.get(row.getInt(1)),
+                                row.getString(2),
+                                row.getLong(3),
+                                row.getString(4),
+                                row.getString(5)),
                         (Object) leaves.stream().mapToLong(LeafRelation::id).toArray())
                 .stream()
                 .collect(Collectors.partitioningBy(relation -> relation.pageCount() > PAGES_PER_RANGE));
@@ -123,8 +129,8 @@ final class TableCopier {
     private void copyRange(Connection connection, PageRange range, BlockConsumer consumer) throws SQLException {
         Schema schema = pinned.getDefinition().schema();
         Relation relation = range.relation();
-        String fromClause = "ONLY " + relation.sqlName() + " member WHERE ctid >= '(" + range.firstPage()
-                + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
+        String fromClause = relation.accessTarget() + " member WHERE " + relation.rowCondition() + " AND ctid >= '("
+                + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
         BlockBuffer buffer = new BlockBuffer(relation.leaf(), consumer);
         try {
             RowStream.streamRows(connection, schema, relation.leaf().table(), fromClause, buffer::addImage);
@@ -139,7 +145,7 @@ final class TableCopier {
         }
         buffer.flushBlock();
         RelationNames.requireSameRelation(
-                connection, relation.sqlName(), relation.leaf().id());
+                connection, relation.accessTarget(), relation.leaf().id());
     }
 
     private static final class BlockBuffer {

@@ -1,1 +1,1 @@
-SELECT oid::regclass::text FROM pg_class WHERE oid = ?::oid
+SELECT slicerelay.format_access_target(oid) FROM pg_class WHERE oid = ?::oid
