@@ -40,3 +40,7 @@ that they wait for the relay to finish that one batch. It was not profiled.
 | A window on `now()` | 69 kB/s | 0.13 | 0.10–0.17 | 100 a second |
 
 That is about 690 bytes of WAL for each office and tick, or 6 GB a day.
+
+Those writes changed only the office's position. A relay now defers such a write for 10 minutes if it has received no row change, the
+horizons changed none of the office's rows, and no `wait` needs them. That is one write in 40 ticks; the WAL was not measured again.
+Appending a horizon only when a row is due was not built: with rows due all day, as on a real table, it would save nothing.
