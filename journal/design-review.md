@@ -155,6 +155,7 @@ Seeds cannot pin the rare bugs, because any change to the generator changes ever
 
 - The release contains the testkit's `TcpProxy`, because the demo's `LocalCluster` refers to it.
 - `DeliveryLoop` has over 550 lines, and sequences both comparisons and transfers.
+- Seed 12 of the simulation does not replay exactly: 3 of 30 runs had another trace hash, and all passed. The cause is unknown.
 - TableGraph both queues a batch's writes and links rows, and other classes of `closure` read its fields directly.
 - SpoolFile has its own checksummed blocks beside `ChecksummedBlocks`, because it is read while it is appended to.
 - Office's session listener also delays acknowledgements while the machine is contended.
