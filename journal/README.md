@@ -96,6 +96,7 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [Fuzz test of schema and rule changes](migration-fuzz.md)
 - [Pauses, removal limits and the dry run](operator-controls.md)
 - [Declared references and citext keys](declared-references.md)
+- [Checking citext keys at the office](citext-orphans.md)
 - [Time windows](time-windows.md)
 - [Tables without a key](keyless-tables.md)
 - [Deep recursion in plan and verify](deep-recursion.md)

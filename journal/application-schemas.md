@@ -39,10 +39,4 @@ office held a password hash.
 | `child_of` a table without a rule selected nothing, and nothing said so. | `plan` notes it. |
 | The refusal of `date_trunc('month', now())` advised storing the result in a column. | It also shows the form of a time window. |
 | No cut that `plan` listed removed more than 8 of 104 tables. | The manual advises `include_columns` there. |
-
-## Not fixed: orphans under a `citext` key
-
-A row without a parent under a `NOT VALID` key to a `citext` column arrives, where it should be held. An office holds a row when a look-up
-finds no parent, and SQLite has no index under the source's case folding. A scan of the parent table for each batch would make a first load
-quadratic. An index on a custom function would fail in applications that lack the function. What remains is a table of folded keys that
-every apply strategy and migration maintains.
+| A row without a parent under a `NOT VALID` key to a `citext` column arrived. | [It is held](citext-orphans.md). |
