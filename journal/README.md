@@ -109,3 +109,4 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [When an office was last current](freshness.md)
 - [The upgrade from 0.1.0, and a review against SQLite](upgrade-and-sqlite-review.md)
 - [Slicing two applications' schemas from the manual](application-schemas.md)
+- [Partitions that another role owns](other-roles-partitions.md)
