@@ -225,3 +225,82 @@ did so 170 times. Of the last run's 63 pauses, 38 ended in a power loss, and the
 - The cause of the 29.8 s convergence, in `depots`, was not examined.
 - Network traffic was not inspected, so P6 on the wire again rests on `SliceIsolationTest`. Only PostgreSQL 15 was used.
 - These power losses keep direct writes and tear no 4 KiB block. They would not reveal a missing flush of the disk's own cache.
+
+## Fifth audit, with definition changes and the network traffic
+
+A fifth auditor, who wrote none of the product, checked pending definitions, DDL without copies, schema changes within a session, the
+new kinds of rules, `pause`, the new chunk format and the rewritten merge. No run found a wrong state, lost data or a leak. There were
+four lesser findings, of which one is open. The runs at 285ffd08 followed the last fixes.
+
+### Six machines
+
+A source, two relays and three office machines had 4 cores each. They ran the new scenario `workshops` at about 400 commits a second,
+with a change of the schema or the rules every 4 to 6 s. Scripts added `VACUUM FULL`, `pause` and `resume`, 25,000 rows in each moving
+list, and a time window that one row entered and one left every second.
+
+Of six offices, two used PostgreSQL and three attempted to merge every delivery. Four refused rows through a `CHECK`, a trigger or a
+unique index. Each had a reader and a local writer, and was killed or suspended about every 30 s. From the second run on, the writers
+also ran local DDL, `VACUUM` and checkpoints. From the third on, connections broke during large transfers, and relay disks were wiped.
+
+Each commit stored its number in a row that every office holds, so every snapshot and delivery names its state. The offices ran a build
+whose `FrameSocket` copied frames to a file. This recorder and its checker are not in the repository.
+
+| Promise | Check |
+|---|---|
+| P1 | Each permanent or local foreign key has its parent in every snapshot. The next check covers the other references. |
+| P2, P4 | The snapshot equals the recorded slice of its commit, except for listed exceptions. Neither commits nor rules go backwards. |
+| P3 | Time from the last commit until a reader sees it |
+| P5 | `parked list` has the office's tables and states. Entries clear after the local constraints are dropped. |
+| P6 | Each received row is in the slice of its delivery's commit, or of a commit since its connection began, with 0.1 s for clock skew. Each deleted key was at the office. No schema has the excluded table or column. |
+| An exclusion does not wait | No state or delivery of a commit after `init` has returned has the column. |
+| A time window depends on the horizon alone | The window's rows are exactly those of the horizon's time. |
+| `pause` | No reader sees a later commit before `resume`. |
+| Acknowledged deliveries are durable | No Hello is older than the last Ack. A copy of each SQLite file after a power loss passes `integrity_check` and the checks above. |
+| Local data is never lost | Every acknowledged local row is present. Each local value is the last one written, and is either in its row or saved. |
+
+The checker reported each of 13 kinds of damage planted in a record, three of them in the traffic.
+
+| | 82791293 | c472989b | 8c3620a8 | 285ffd08 |
+|---|---|---|---|---|
+| Power losses, and those of all machines at once | 10, 0 | 15, 4 | 5, 0 | 11, 4 |
+| Partitions | 11 | 6 | 7 | 17 |
+| Commits | 120,192 | 112,976 | 144,814 | 187,851 |
+| Changes of the schema or rules | 47 | 49 | 46 | 71 |
+| Distinct states checked | 4,347 | 3,023 | 3,709 | 4,980 |
+| Page merges | 6,738 | 4,448 | 6,338 | 7,874 |
+| Rows received | 29,522,408 | 23,558,926 | 31,630,589 | 42,071,849 |
+| Resumed transfers | 0 | 0 | 97 | 112 |
+| Slowest convergence | 0.6 s | 2.0 s | 2.0 s | 2.8 s |
+| Violations | 0 | 0 | 0 | 0 |
+| Unexpected warnings, by finding | 1 | 2, 4 | 4, twice | 4, twice |
+
+### The fault test on one machine
+
+Each row is eight runs with random seeds, and all passed. They cover every scenario, except that the second row has `workshops` twice and
+no `depots`. The fault test also detected all six planted bugs at d1fb40c5.
+
+| Commit | Options | Faults | States checked | Page merges | Slowest convergence |
+|---|---|---|---|---|---|
+| 4cc7847f | A step every 20 s, and 6 s in `workshops` | 1,573 | 36,455 | 36,861 | 21.4 s |
+| d1fb40c5; c472989b for `wholesale` | A step every 1 or 2 s | 1,205 | 25,914 | 20,123 | 26.4 s |
+| 8c3620a8 | A step every 4 s, five faults at once, two relays, six failovers | 2,014 | 21,899 | 19,809 | 22.3 s |
+| 285ffd08 | A step every 5 s, and 1 s in `libraries` | 1,410 | 28,545 | 26,143 | 20.8 s |
+
+### Findings
+
+| | Finding | Cause | Result |
+|---|---|---|---|
+| 1 | A local `ADD COLUMN` made a merge throw `IndexOutOfBoundsException`. The office reconnected. | The preparation reads the catalog under several snapshots. | It declines if the schema version has changed (c472989b). One snapshot for the whole preparation would pin the WAL. |
+| 2 | A relay logged a Netty warning during a partition. | It closed a connection with unsent data. | That logger now reports errors only (8715b4d0). There is no test. |
+| 3 | By review: capture could lose races indefinitely without a warning. | Each different message restarted the 30 s timeout. | Only progress or another kind of failure restarts it (70197da6). |
+| 4 | An office logged `database is locked`, and local writes stopped for 5 s. | An application's `wal_checkpoint(TRUNCATE)` holds the write lock and waits for an audit's snapshot. The session thread, which would end the audit, waits for that lock until its busy timeout. | **Open.** The delivery is retried, and the manual states the delay. A fix must end an audit without the session thread. |
+
+### Limits
+
+- The fault test now accepts the earlier rules while the product reports a pending change. It is as strict as before on rows and their
+  order, but would not notice a deferred exclusion, and only `wait` limits the delay. The six-machine checker tested exclusions
+  itself. The longest that any delivered horizon kept an earlier definition was 6.0 s.
+- During a partition, one local checkpoint took 11.6 s. An audit that waited for the relay is the likely cause, which was not confirmed.
+- On the wire, the 25,000-row lists were checked by list and revision, and the load table by its predicate alone. The one-second window's
+  rows were checked only in snapshots. No value was large enough to be omitted from an update.
+- Only PostgreSQL 15 and the office's own build of SQLite were used. The fourth audit's limits on power losses apply.
