@@ -2,7 +2,7 @@
 
 Each entry records one decision or investigation: the problem, the options with their measurements, and what failed.
 Its figures describe the code of that time. The [manual](../README.md#manual) describes the present product, and
-[performance.md](../docs/performance.md) has the current figures and defines the targets T1 to T13.
+[performance.md](../docs/performance.md) has the current figures.
 [guarantees.md](../docs/guarantees.md) defines the promises P1 to P6.
 
 ## Source and capture
@@ -110,3 +110,4 @@ Its figures describe the code of that time. The [manual](../README.md#manual) de
 - [The upgrade from 0.1.0, and a review against SQLite](upgrade-and-sqlite-review.md)
 - [Slicing two applications' schemas from the manual](application-schemas.md)
 - [Partitions that another role owns](other-roles-partitions.md)
+- [Measuring the release against 0a2237c](release-measurements.md)
