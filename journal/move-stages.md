@@ -1,6 +1,6 @@
 # Where a move's time goes
 
-The page merge and shared moves took `fleet` from 27.0 to 9.3 s, against a target of 5 s. This entry has the runs, and what is left.
+The page merge and shared moves took `fleet` from 27.0 to 9.3 s, and [a second round](#second-round) to 6.3 s, against a target of 5 s. This entry has the runs, and what is left.
 
 ## Runs
 
@@ -52,3 +52,34 @@ checkpoint restored 200 ms, and made the first load about 15 s longer.
 
 Class loading and C1 take about 40% of the system tests' CPU time. A class data sharing archive, trained once by the test JVM, cost 45 s before
 the first test on a busy machine, and saved too little in two further tests to measure. It was not adopted.
+
+## Second round
+
+`fleet --moves 3 --seed 2027` on another set of 12 machines, in this order, each with a new first load.
+
+| Commit | Moves, s | Last loser, s | Offices' cores at peak | First load, s | Verified |
+|---|---|---|---|---|---|
+| 0a2237c | 30.1, 24.7, 31.0 | 6.7–7.8 | 23.6 | 222 | 10 |
+| 905589a8 | 6.6, 6.1, 6.8 | 2.4–3.4 | 24.7 | 147 | 56 |
+| 0a2237c | 24.3, 22.8, 24.7 | 6.0–7.5 | 20.9 | 198 | 10 |
+| 97d58ab2 | 7.0, 5.2, 5.8 | 2.3–3.3 | 25.9 | 154 | 56 |
+| 0a2237c | 27.0, 24.5, 25.1 | 6.0–6.6 | 24.0 | 204 | 10 |
+| 97d58ab2 | 8.0, 5.6, 6.3 | 2.3–3.2 | 27.3 | 137 | 56 |
+
+The medians are 6.27 and 24.73 s, so the gain is 3.9 times, against a target of 4.
+
+| Stage | Measured | Roofline | What was tried |
+|---|---|---|---|
+| Commit to the median first message | 0.42–0.56 s; 0.71–0.81 in a relay's first move | 0.2 s | Nothing new |
+| From there to the last chunk | 1.7–2.0 s; 2.5–3.1 in a first move | Plain TCP was not measured on these machines | Byte planes, which saved 19% of the bytes ([merge passes](merge-passes.md)) |
+| One gain's CPU, replayed | 0.61 s | 0.22 s | [Merge passes](merge-passes.md) |
+| Last chunk to the last commit | 2.6–4.8 s | 1 s on the fullest machine | [Shared checkpoints](shared-checkpoints.md) |
+
+The office machines are saturated from the first chunk on, two thirds in user mode, and the fastest ends after 2.8 to 4.1 s. One gain
+is still 2.8 times its roofline.
+
+## A retry pass starved deliveries
+
+`LargeRowsTest` timed out on a busy machine, as it had once before, when that was put down to the load. That was a wrong guess. A pass over
+60 parked rows of 1 MB took longer than the 5 s between the starts of two passes, so the next was due at once, and the office read one message for each pass.
+Seven concurrent copies of the case had not finished after 70 s. With 3 s between passes, all seven passed in 59 s.
