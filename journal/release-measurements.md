@@ -69,3 +69,17 @@ clients still saturate the source's 8 cores.
 | 1 | 500 | 50,000 | 35,000–39,000 | 1.1–1.3 | 850–880 | 6.2–6.6 | 0.9–1.9 s | [the source's CPU](single-row-load.md#the-replay-without-the-lock) |
 | 1 | 5,000 | 12,000 | all | 4.0 | 1,040 | 2.1 | 254 ms | |
 | 1 | 5,000 | 50,000 | 37,000 | 5.6 | 1,950 | 6.5 | 1.9 s | the source's CPU; the relay sends 3.3 million rows a second |
+
+## The relay's backlog on the same machines
+
+`relay-backlog` with 20 million rows, in records a second. Each build ran under its own harness, whose checksum-only clients speak its protocol, in
+rotated order.
+
+| Machine | 0a2237c | ff3eeb05 | 120fe1ae |
+|---|---|---|---|
+| 1 | 171,000 | 73,000 | 86,000 |
+| 2 | 104,000 | 88,000 | 82,000 |
+| 3 | 92,000 | not finished | 74,000 |
+
+So the loss is real, and precedes the pending definitions and the new kinds of rules. It is not profiled. The first suspect is the change set, which
+now builds masks for all 1,500 offices in every small batch ([shared moves](shared-moves.md)).

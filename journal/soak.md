@@ -116,3 +116,7 @@ An hour on 42201e5, alone on an 8-core machine, passed with 932 faults and 87,19
 | Horizon table | 0.26 | 0.24 |
 
 That relay's anonymous memory was 388 MiB after 10 minutes and 401 after 60. Compiled code accounts for 11 MiB of the difference.
+
+## With page merges and pending definitions
+
+An hour at 8715b4d0, seed 860754, on one machine with 4 cores, passed: 832 faults, 124,262 page merges and 76,529 office states, none in violation.
