@@ -1,0 +1,31 @@
+package dev.slicerelay.testkit;
+
+/** Marks the assertion of a test that shows one of the README's known issues. */
+public final class KnownIssue {
+    /** Assertions of the correct behavior. */
+    @FunctionalInterface
+    public interface Assertions {
+        void run() throws Exception;
+    }
+
+    private KnownIssue() {}
+
+    /**
+     * Returns if {@code assertions} throws an {@link AssertionError}, and fails the test if it passes or throws anything else.
+     * The test's set-up belongs before this call, so that its failure fails the test.
+     *
+     * @param title the issue's title in the README
+     */
+    public static void expectFailure(String title, Assertions assertions) {
+        try {
+            assertions.run();
+        } catch (AssertionError expected) {
+            return;
+        } catch (Exception e) {
+            throw new IllegalStateException(
+                    "the test of the known issue \"" + title + "\" failed outside an assertion", e);
+        }
+        throw new AssertionError("the known issue \"" + title
+                + "\" did not occur; remove its entry from README.md and this call of expectFailure");
+    }
+}
