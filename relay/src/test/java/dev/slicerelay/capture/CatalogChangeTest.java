@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -353,6 +354,7 @@ class CatalogChangeTest {
 
     @ParameterizedTest
     @CsvSource({"STORED, 150000", "VIRTUAL, 180000"})
+    @Tag("postgres18")
     void capturesGeneratedColumns(String kind, int minimumVersion) {
         assumeTrue(database.queryLong("SHOW server_version_num") >= minimumVersion);
         assertChange(

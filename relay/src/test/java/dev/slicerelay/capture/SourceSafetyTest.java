@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +134,7 @@ class SourceSafetyTest {
     }
 
     @Test
+    @Tag("postgres18")
     void writerWithOldSnapshotRecordsCurrentVirtualExpression() throws SQLException {
         Assumptions.assumeTrue(database.queryLong("SHOW server_version_num") >= 180_000);
         database.execute("ALTER TABLE price ADD gross integer GENERATED ALWAYS AS (amount * 2) VIRTUAL");
@@ -147,6 +149,7 @@ class SourceSafetyTest {
     }
 
     @Test
+    @Tag("postgres18")
     void revertedVirtualExpressionCopiesTheTable() {
         Assumptions.assumeTrue(database.queryLong("SHOW server_version_num") >= 180_000);
         database.execute("ALTER TABLE price ADD gross integer GENERATED ALWAYS AS (amount * 2) VIRTUAL");

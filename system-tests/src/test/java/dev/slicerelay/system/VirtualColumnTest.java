@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Virtual generated columns, which exist from PostgreSQL 18. */
-@Tag("optional")
+@Tag("postgres18")
 final class VirtualColumnTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -64,6 +64,7 @@ final class VirtualColumnTest {
         List<OfficeProcess> offices = List.of(
                 cluster.startOffice("1", DatabaseKind.SQLITE), cluster.startOffice("2", DatabaseKind.POSTGRESQL));
         fixture.awaitExceptions("parked price 4");
+        cluster.waitForOffices(offices);
 
         source.execute("UPDATE price SET quantity = quantity - 1 WHERE id < 4; INSERT INTO note VALUES (1, 4)");
         fixture.awaitExceptions("parked price 1", "parked price 4", "held note 1");

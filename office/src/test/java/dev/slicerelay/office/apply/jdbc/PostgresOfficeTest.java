@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -113,6 +114,7 @@ class PostgresOfficeTest {
     }
 
     @Test
+    @Tag("postgres18")
     void holdsOrphanOfForeignKeyThatIsNotEnforced() throws SQLException {
         boolean hasNotEnforced =
                 Integer.parseInt(office.queryRows("SHOW server_version_num").getFirst()) >= 180_000;
