@@ -59,6 +59,15 @@ public final class PinnedHorizon {
         T readHorizon(PinnedHorizon pinned) throws SQLException, IOException;
     }
 
+    /** Work on relations that {@link #lockRelations} has returned. */
+    @FunctionalInterface
+    public interface GroupReader {
+        void readRelations(List<LeafRelation> locked) throws SQLException;
+    }
+
+    /** {@code limit} is the number of locks that all connections of one read may hold together. */
+    private record LockUsage(int limit, int heldCount) {}
+
     /** Takes the locks that precede the snapshot. LOCK itself takes no snapshot. */
     @FunctionalInterface
     public interface Locker {
@@ -181,6 +190,31 @@ public final class PinnedHorizon {
 
     public FeedPoint getPoint() {
         return point;
+    }
+
+    /** Locks {@code relations} in as few groups as the server's lock table allows. The last group stays locked. */
+    public void readInGroups(List<LeafRelation> relations, GroupReader reader) throws SQLException {
+        int groupSize = readLockUsage().limit();
+        for (int start = 0; start < relations.size(); start += groupSize) {
+            if (relations.size() > groupSize && !lockStatements.isEmpty()) {
+                releaseLocks();
+            }
+            reader.readRelations(
+                    lockRelations(relations.subList(start, Math.min(relations.size(), start + groupSize))));
+        }
+    }
+
+    /** Returns how many connections, this one included, can hold its locks without filling the server's lock table. */
+    public int computeMaxConnectionCount() throws SQLException {
+        LockUsage usage = readLockUsage();
+        return Math.max(1, usage.limit() / usage.heldCount());
+    }
+
+    private LockUsage readLockUsage() throws SQLException {
+        return Sql.queryOneRow(
+                connection,
+                Sql.getResource(PinnedHorizon.class, "read-lock-usage.sql"),
+                row -> new LockUsage(row.getInt(1), row.getInt(2)));
     }
 
     /** Returns those of {@code relations} that it has locked without waiting, and that no DDL has changed since the snapshot. */

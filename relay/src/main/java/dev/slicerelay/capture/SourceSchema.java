@@ -16,10 +16,10 @@ import java.util.Locale;
  *
  * <p>The same scripts, in one transaction, reach the current version from no schema, from an older version, and from the
  * empty tables of a schema-only dump. So each script is idempotent and keeps existing rows. None locks a user's table or
- * an existing journal segment against writers.
+ * waits for a writer.
  */
 final class SourceSchema {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
     static final int NOT_INSTALLED = 0;
 
     private static final int OLDEST_MIGRATABLE_VERSION = 3;
@@ -67,6 +67,8 @@ final class SourceSchema {
         scripts.add(getScript("update-trigger-privileges.sql"));
         scripts.add(getScript("mark-objects.sql"));
         scripts.add(String.format(Locale.ROOT, getScript("store-format-version.sql"), VERSION));
+        // Last, because its locks delay writers until the commit.
+        scripts.add(getScript("protect-segments.sql"));
         runTransaction(connection, scripts, lockRetryTimeout);
     }
 

@@ -7,7 +7,7 @@ import java.sql.SQLException;
  * A scope in which a connection's commits do not wait for a synchronous standby.
  *
  * <p>A backend that waits for one keeps its locks, and its connection slot even after the client has gone. So only writes
- * that must survive a failover wait: horizons, rules and credentials. The writers of each of those exclude one another,
+ * that must survive a failover wait: horizons, rules, credentials and {@link SynchronousStandbys#awaitStandbys}. The writers of each of those exclude one another,
  * which leaves at most one waiting backend of each kind.
  */
 public final class LocalCommits implements AutoCloseable {

@@ -48,15 +48,30 @@ BEGIN
         - (SELECT coalesce(range_agg(int8range(id::text::bigint, id::text::bigint, '[]')), '{}') FROM pg_snapshot_xip(later) id);
 END $$;
 
+-- The lowest transaction id from first_id to before end_id that has a record, or NULL.
+CREATE OR REPLACE FUNCTION slicerelay.find_recorded_id(first_id bigint, end_id bigint) RETURNS bigint LANGUAGE plpgsql STABLE
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_sort = off SET jit = off AS $$
+BEGIN
+    RETURN (
+        SELECT min(xid)::text::bigint FROM generate_series(0, 15) target_stripe, LATERAL (
+            SELECT xid FROM slicerelay.journal_tuple
+            WHERE stripe = target_stripe AND xid >= first_id::text::xid8 AND xid < end_id::text::xid8 ORDER BY xid LIMIT 1
+        ) first_record);
+END $$;
+
 -- Scans only the runs of ended transactions, so the records of an open transaction are never visited. A long run is
--- read in blocks of 1,024 ids, so that its heap pages stay cached between the scans of its 16 stripes.
+-- read in blocks of 1,024 ids, so that its heap pages stay cached between the scans of its 16 stripes. Each block after the
+-- first starts at a record, so the ids of other databases and of uncaptured writes cost nothing.
 -- The planner inlines this function, so the result streams. OFFSET 0 forces the nested loop.
 CREATE OR REPLACE FUNCTION slicerelay.read_batch(earlier pg_snapshot, later pg_snapshot) RETURNS SETOF slicerelay.journal
 LANGUAGE sql STABLE AS $$
     SELECT record.*
     FROM unnest(slicerelay.subtract_snapshots(later, earlier)) ids, LATERAL (
-        SELECT generate_series(block, least(block + 16, upper(ids)) - 1), least(block + 1024, upper(ids))
-        FROM generate_series(lower(ids), upper(ids) - 1, 1024) block
+        WITH RECURSIVE blocks(block) AS (
+            SELECT lower(ids)
+            UNION ALL SELECT slicerelay.find_recorded_id(block + 1024, upper(ids)) FROM blocks WHERE block + 1024 < upper(ids)
+        )
+        SELECT generate_series(block, least(block + 16, upper(ids)) - 1), least(block + 1024, upper(ids)) FROM blocks
     ) scan(first_id, end_id), LATERAL (
         SELECT * FROM slicerelay.journal
         WHERE stripe = first_id % 16 AND xid >= first_id::text::xid8 AND xid < end_id::text::xid8 OFFSET 0
@@ -132,3 +147,8 @@ CREATE OR REPLACE VIEW slicerelay.extensible_horizon AS
 
 -- The signature of format version 3.
 DROP FUNCTION IF EXISTS slicerelay.compute_checksum(oid[], oid[]);
+
+-- Relays lock its row to write a WAL record, so that their commit waits for the synchronous standbys.
+CREATE TABLE IF NOT EXISTS slicerelay.standby_barrier (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton)
+);

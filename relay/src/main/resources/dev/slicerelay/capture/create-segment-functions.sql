@@ -1,5 +1,5 @@
 -- Each segment holds a marker: a tuple in stripe 16, which no record uses. A relay that truncates a segment writes a new
--- marker in the same transaction. So a missing one shows that someone else has emptied the segment, by TRUNCATE or by DELETE.
+-- marker in the same transaction. So a missing one shows that someone else has emptied the segment.
 CREATE OR REPLACE FUNCTION slicerelay.mark_segment(segment integer) RETURNS void LANGUAGE plpgsql
 SET enable_seqscan = off AS $$
 BEGIN
@@ -7,6 +7,35 @@ BEGIN
         'slicerelay.journal_' || segment);
 END $$;
 SELECT slicerelay.mark_segment(segment) FROM generate_series(0, 3) segment;
+
+-- No marker would show that single records were deleted or changed.
+CREATE OR REPLACE FUNCTION slicerelay.refuse_record_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE insufficient_privilege USING
+        MESSAGE = TG_OP || ' on slicerelay.' || TG_TABLE_NAME || ' is refused, because offices would miss the changes',
+        HINT = 'TRUNCATE slicerelay.' || TG_TABLE_NAME || ' removes all its records, after which relays copy the source again.';
+END $$;
+
+-- Gives that trigger to each segment that lacks it and has no open writer. The lock never waits.
+CREATE OR REPLACE FUNCTION slicerelay.protect_segments() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    segment_table text;
+BEGIN
+    FOR segment_table IN
+        SELECT name FROM generate_series(0, 3) segment, concat('slicerelay.journal_', segment) name
+        WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = name::regclass AND tgname = 'protect_records' AND tgenabled = 'A')
+    LOOP
+        BEGIN
+            EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE NOWAIT', segment_table);
+            PERFORM slicerelay.execute_ddl(format('
+                CREATE OR REPLACE TRIGGER protect_records BEFORE UPDATE OR DELETE ON %1$s
+                    EXECUTE FUNCTION slicerelay.refuse_record_change();
+                ALTER TABLE %1$s ENABLE ALWAYS TRIGGER protect_records', segment_table));
+        EXCEPTION WHEN lock_not_available THEN
+            CONTINUE;
+        END;
+    END LOOP;
+END $$;
 
 -- TRUNCATE is not MVCC-safe, so the segments are locked before the snapshot of the check is taken. That needs READ COMMITTED.
 CREATE OR REPLACE FUNCTION slicerelay.has_markers() RETURNS boolean LANGUAGE plpgsql

@@ -75,21 +75,29 @@ BEGIN
         END IF;$sql$, format_images)));
     EXECUTE format(template, 'capture_2', all_settings, format(body, format_images));
     -- Virtual generated columns are NULL in OLD and NEW. The writer's snapshot may predate DDL on the table, whereas
-    -- the functions in HAVING read the current catalog. If the two differ, query is NULL and EXECUTE fails.
+    -- the functions in HAVING read the current catalog. If the two differ in a column, query is NULL and EXECUTE fails.
+    -- If the row has more columns than the snapshot lists, the UNION fails.
+    -- An explicit cast truncates a string that the column rejects, and then query returns no row.
     EXECUTE format(template, 'capture_3', all_settings, format(body, $sql$
         DECLARE
             query text := (
-                SELECT 'SELECT textin(record_out(ROW(' || string_agg(
-                    CASE attgenerated WHEN 'v' THEN '(' || pg_get_expr(adbin, adrelid) || ')::' || format_type(atttypid, atttypmod)
-                    ELSE quote_ident(attname) END, ',' ORDER BY attnum) || '))) FROM (SELECT ($1).*) image'
-                FROM pg_attribute LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+                SELECT 'SELECT textin(record_out(ROW('
+                    || string_agg(coalesce(expression || format_type(atttypid, atttypmod), quote_ident(attname)), ',' ORDER BY attnum)
+                    || '))) FROM (SELECT ($1).*) image WHERE EXISTS (SELECT ($1).* UNION ALL SELECT ' || string_agg('NULL', ',') || ')'
+                    || coalesce(string_agg(' AND ' || expression || format_type(atttypid, atttypmod) || text_cast
+                        || ' COLLATE "C" IS NOT DISTINCT FROM ' || expression || format_type(atttypid, -1) || text_cast, ''), '')
+                FROM pg_attribute LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum, LATERAL (VALUES (
+                    CASE attgenerated WHEN 'v' THEN '(' || pg_get_expr(adbin, adrelid) || ')::' END,
+                    CASE WHEN atttypid = ANY ('{varchar, bpchar, bit, varbit}'::regtype[]) THEN '::text'
+                        WHEN atttypid = ANY ('{varchar[], bpchar[], bit[], varbit[]}'::regtype[]) THEN '::text[]' END
+                )) virtual(expression, text_cast)
                 WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped
-                HAVING bool_and((attgenerated <> 'v' OR pg_describe_object(d.tableoid, d.oid, 0) IS NOT NULL)
+                HAVING bool_and((attgenerated <> 'v' OR pg_describe_object(d.tableoid, d.oid, 0) || expression IS NOT NULL)
                     AND attname IS NOT DISTINCT FROM
                         (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3]));
         BEGIN
-            IF TG_OP <> 'INSERT' THEN EXECUTE query INTO old_image USING OLD; END IF;
-            IF TG_OP <> 'DELETE' THEN EXECUTE query INTO new_image USING NEW; END IF;
+            IF TG_OP <> 'INSERT' THEN EXECUTE query INTO STRICT old_image USING OLD; END IF;
+            IF TG_OP <> 'DELETE' THEN EXECUTE query INTO STRICT new_image USING NEW; END IF;
         END;$sql$));
 END $$;
 

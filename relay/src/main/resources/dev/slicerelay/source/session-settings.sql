@@ -19,6 +19,8 @@ SET lock_timeout = 0;
 SET idle_in_transaction_session_timeout = 0;
 SET idle_session_timeout = 0;
 SET jit = off;
+-- Only a warning tells that a commit has stopped waiting for a synchronous standby.
+SET client_min_messages = notice;
 -- The server releases the locks and snapshot of a client that has become unreachable.
 SET tcp_keepalives_idle = 15;
 SET tcp_keepalives_interval = 5;

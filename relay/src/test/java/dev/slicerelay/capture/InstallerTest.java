@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 class InstallerTest {
     private static final String OBJECT_COUNT = """
             SELECT (SELECT count(*) FROM pg_namespace WHERE nspname = 'slicerelay') + (SELECT count(*) FROM pg_trigger)""";
+    private static final String LIST_TRIGGER_TABLES =
+            "SELECT tgrelid::regclass::text FROM pg_trigger WHERE tgname <> 'protect_records' ORDER BY 1";
 
     private final Database database = TestFeed.createDatabase(PostgresServer.getShared(), """
             CREATE TABLE unit (id integer PRIMARY KEY, secret text, name text); INSERT INTO unit VALUES (1, 's', 'a'), (2, 's', 'b');
@@ -102,8 +104,7 @@ class InstallerTest {
         }
 
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
-        TestFeed.waitUntil(() -> database.queryRows("SELECT tgrelid::regclass::text FROM pg_trigger ORDER BY 1")
-                .equals(List.of("branch", "unit")));
+        TestFeed.waitUntil(() -> database.queryRows(LIST_TRIGGER_TABLES).equals(List.of("branch", "unit")));
     }
 
     @Test
@@ -137,8 +138,7 @@ class InstallerTest {
             TestFeed.installRules(
                     database, TestFeed.formatRules("unit") + "tables: {unit: {exclude_columns: [secret]}}");
             feed.assertCopies("prepared unit");
-            assertThat(database.queryRows("SELECT tgrelid::regclass FROM pg_trigger"))
-                    .containsExactlyInAnyOrder("branch", "unit");
+            assertThat(database.queryRows(LIST_TRIGGER_TABLES)).containsExactlyInAnyOrder("branch", "unit");
             database.execute("ALTER TABLE unit RENAME secret TO cost; UPDATE unit SET name = 'c'");
             feed.assertCopies();
             assertThat(feed.getRows("unit")).containsExactly("1|c", "2|c");

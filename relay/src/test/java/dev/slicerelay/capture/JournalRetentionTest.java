@@ -35,7 +35,7 @@ class JournalRetentionTest {
     @ValueSource(
             strings = {
                 "TRUNCATE slicerelay.journal_0",
-                "DELETE FROM slicerelay.journal_0",
+                "ALTER TABLE slicerelay.journal_0 DISABLE TRIGGER USER; DELETE FROM slicerelay.journal_0",
                 "TRUNCATE slicerelay.journal_0, slicerelay.journal_state, slicerelay.journal_lease, slicerelay.horizon",
                 "TRUNCATE slicerelay.journal_0, slicerelay.journal_1, slicerelay.journal_2, slicerelay.journal_3"
             })

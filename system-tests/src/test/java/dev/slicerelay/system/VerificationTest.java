@@ -39,7 +39,8 @@ class VerificationTest {
 
         fixture.commitSql("UPDATE customer SET name = 'unrecorded' WHERE id = 7;"
                 + IntStream.range(0, 4)
-                        .mapToObj(segment -> "DELETE FROM slicerelay.journal_" + segment + " WHERE xid IS NOT NULL")
+                        .mapToObj(segment -> "ALTER TABLE slicerelay.journal_" + segment + " DISABLE TRIGGER USER;"
+                                + " DELETE FROM slicerelay.journal_" + segment + " WHERE xid IS NOT NULL")
                         .collect(Collectors.joining(";")));
         assertOutput(1, "customer +7 +changed +relay", "verify");
         Polling.waitUntil(

@@ -192,7 +192,11 @@ final class ChangeStager implements AutoCloseable {
             return false;
         }
         stageJournal(connection, pinned.getPoint().horizon(), pinned.getPoint().state());
-        List<LeafRelation> locked = pinned.lockRelations(reads.listRelations());
+        pinned.readInGroups(reads.listRelations(), locked -> readRelations(pinned, locked));
+        return true;
+    }
+
+    private void readRelations(PinnedHorizon pinned, List<LeafRelation> locked) throws SQLException {
         // Only this connection has the awaited lock, if another transaction has queued for it since.
         runProbes(pinned.getConnection());
         for (LeafRelation relation : locked) {
@@ -211,7 +215,6 @@ final class ChangeStager implements AutoCloseable {
             }
         }
         copyRelations(pinned, locked.stream().filter(reads::requiresCopy).toList());
-        return true;
     }
 
     private void copyRelations(PinnedHorizon pinned, List<LeafRelation> relations) throws SQLException {

@@ -1,5 +1,6 @@
 package dev.slicerelay.capture.feed;
 
+import dev.slicerelay.capture.Horizons;
 import dev.slicerelay.capture.Retries;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
@@ -95,6 +96,7 @@ final class JournalMaintainer implements AutoCloseable {
                 connection,
                 Sql.getResource(JournalMaintainer.class, "rotate-journal.sql"),
                 getRotationIntervalMillis());
+        Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
     }
 
     /** Leaves the lease in place, so that a restart within the retention resumes from the checkpoint. */

@@ -27,6 +27,7 @@ import dev.slicerelay.rules.Definition;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
 import dev.slicerelay.source.StatementPipeline;
+import dev.slicerelay.source.SynchronousStandbys;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -69,6 +70,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     // Owned by the capture thread.
     private final ReadContext context;
     private String coveredSnapshot = "";
+    private boolean requiresStandbys;
     private Duration clockPeriod = Duration.ZERO;
     private @Nullable JournalPrefix prefetchedPrefix;
     private CatalogRecorder.@Nullable CompiledCatalog compiledCatalog;
@@ -114,6 +116,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         lease.abortCopy();
         coveredSnapshot = "";
         prefetchedPrefix = null;
+        requiresStandbys = true;
         abortConnection();
         connection = CaptureConnections.openConnection(
                 source, Sql.getResource(PostgresFeedSource.class, "feed-settings.sql"));
@@ -131,8 +134,10 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
             if (isBusy) {
                 JournalPrefix.addStatements(pipeline, horizon);
             }
+            pipeline.addStatements(SynchronousStandbys.QUERY_REQUIRED);
             Poll poll = Horizons.readPoll(pipeline);
             prefetchedPrefix = isBusy ? JournalPrefix.readResults(pipeline) : null;
+            requiresStandbys = pipeline.readRows(row -> row.getBoolean(1)).getFirst();
             coveredSnapshot = poll.isCovered() ? poll.snapshot() : "";
             return poll;
         }
@@ -182,6 +187,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         LongAdder rowCount = new LongAdder();
         record Load(FeedPoint point, Set<LeafRelation> omittedRelations) {}
         Load load = context.preemptions().runPinned(source, Optional.empty(), pinned -> {
+            awaitStandbys();
             FeedPoint point = pinned.getPoint();
             return new Load(
                     point,
@@ -228,6 +234,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
                         .filter(relation -> relation.table() != SchemaDiff.ABSENT)
                         .toList());
                 if (stager.completeChanges(getConnection())) {
+                    awaitStandbys();
                     if (next.id() != start.definition().id()
                             || !next.schema().equals(start.definition().schema())) {
                         sink.changeDefinition(next);
@@ -276,6 +283,13 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
         triggerUpgrader.setState(point.state());
         clockPeriod = point.definition().computeClockPeriod();
         return new JournalReader(source, RecordDecoder.forState(point), options.spillDirectory());
+    }
+
+    /** Must follow the read of a horizon, and precede its delivery. */
+    void awaitStandbys() throws SQLException {
+        if (requiresStandbys) {
+            SynchronousStandbys.awaitStandbys(getConnection());
+        }
     }
 
     Connection getConnection() {

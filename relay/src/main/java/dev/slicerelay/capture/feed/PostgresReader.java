@@ -62,6 +62,9 @@ final class PostgresReader implements SourceReader {
                         .takeWhile(next -> next.catalogStateId() == horizon.catalogStateId())
                         .count()
                 - 1;
+        if (batchCount > 0) {
+            feed.awaitStandbys();
+        }
         reader.continuePrefix(feed.getConnection(), prefix, batchCount, batch -> {
             context.cancellationCheck().run();
             if (batch.reads().isEmpty()
@@ -94,6 +97,7 @@ final class PostgresReader implements SourceReader {
             boolean isComplete =
                     (mayEndAtNextHorizon && stager.isComplete()) || stager.completeChanges(feed.getConnection());
             FeedPoint end = stager.getEnd();
+            feed.awaitStandbys();
             if (!isComplete
                     || !consumer.offerBatch(
                             end.horizon().position(), end.state().policy(), stager::emitChanges)) {

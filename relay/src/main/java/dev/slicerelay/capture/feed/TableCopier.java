@@ -54,7 +54,8 @@ final class TableCopier {
             BitSet tables, long maxOmittedPageCount, Runnable startListener, BlockConsumer consumer)
             throws SQLException {
         List<LeafRelation> relations = pinned.getPoint().listRelations(tables);
-        List<LeafRelation> locked = pinned.lockRelations(relations);
+        List<LeafRelation> locked = new ArrayList<>();
+        pinned.readInGroups(relations, locked::addAll);
         Optional<String> largeName = Sql.queryFirstRow(
                 pinned.getConnection(),
                 Sql.getResource(TableCopier.class, "find-large-relation.sql"),
@@ -67,7 +68,9 @@ final class TableCopier {
             throw Retries.createLockFailure(largeName.get());
         }
         startListener.run();
-        return subtractRelations(relations, copyRelations(locked, consumer));
+        List<LeafRelation> copied = new ArrayList<>();
+        pinned.readInGroups(locked, group -> copied.addAll(copyRelations(group, consumer)));
+        return subtractRelations(relations, copied);
     }
 
     private static Set<LeafRelation> subtractRelations(List<LeafRelation> relations, List<LeafRelation> removed) {
@@ -119,8 +122,9 @@ final class TableCopier {
                         range -> (double) range.firstPage() / range.relation().pageCount()))
                 .toList();
         long pageCount = relations.stream().mapToLong(Relation::pageCount).sum();
+        long connectionCount = Math.min(Math.ceilDiv(pageCount, PAGES_PER_RANGE), pinned.computeMaxConnectionCount());
         new ParallelRead<>(source, ranges, (connection, range) -> copyRange(connection, range, consumer))
-                .readRanges(pinned.getConnection(), Math.ceilDiv(pageCount, PAGES_PER_RANGE), pinned::shareSnapshot);
+                .readRanges(pinned.getConnection(), connectionCount, pinned::shareSnapshot);
         List<LeafRelation> leaves = relations.stream().map(Relation::leaf).toList();
         pinned.requireUnchangedTypes(leaves);
         return leaves;
@@ -132,6 +136,7 @@ final class TableCopier {
         String fromClause = relation.accessTarget() + " member WHERE " + relation.rowCondition() + " AND ctid >= '("
                 + range.firstPage() + ",0)' AND ctid < '(" + (range.firstPage() + PAGES_PER_RANGE) + ",0)'";
         BlockBuffer buffer = new BlockBuffer(relation.leaf(), consumer);
+        Sql.executeScript(connection, "SAVEPOINT page_range");
         try {
             RowStream.streamRows(connection, schema, relation.leaf().table(), fromClause, buffer::addImage);
         } catch (SQLException e) {
@@ -146,6 +151,8 @@ final class TableCopier {
         buffer.flushBlock();
         RelationNames.requireSameRelation(
                 connection, relation.accessTarget(), relation.leaf().id());
+        // This releases the locks that the query took on the relation's indexes.
+        Sql.executeScript(connection, "ROLLBACK TO SAVEPOINT page_range; RELEASE SAVEPOINT page_range");
     }
 
     private static final class BlockBuffer {

@@ -1,0 +1,1 @@
+SELECT slicerelay.protect_segments()
