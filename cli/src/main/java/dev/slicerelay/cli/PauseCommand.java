@@ -2,7 +2,9 @@ package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
 import dev.slicerelay.capture.PauseStore;
+import dev.slicerelay.capture.PendingDefinition;
 import dev.slicerelay.source.Source;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +50,13 @@ abstract class PauseCommand extends SourceCommand {
         String offices = selection.all
                 ? "every office."
                 : Formats.formatCount(officeIds.size(), "office") + ": " + Formats.formatList(officeIds);
-        printResult(new Result(paused, selection.all, officeIds), (paused ? "Paused " : "Resumed ") + offices);
+        String note;
+        try (Connection connection = source.getConnection()) {
+            note = !paused && PendingDefinition.findLatest(connection).isPresent()
+                    ? "\nDeliveries continue once the pending change of the rules or the schema is active."
+                    : "";
+        }
+        printResult(new Result(paused, selection.all, officeIds), (paused ? "Paused " : "Resumed ") + offices + note);
         return ExitCode.OK;
     }
 

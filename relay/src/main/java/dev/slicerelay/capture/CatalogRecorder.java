@@ -91,6 +91,7 @@ public final class CatalogRecorder {
         if (Horizons.readCandidate(snapshot).isPresent()) {
             return true;
         }
+        RestoreMarker.requireMarker(snapshot);
         Compilations compilations = Compilations.compileRules(snapshot);
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
@@ -99,15 +100,23 @@ public final class CatalogRecorder {
             triggers.createTriggers(uncapturedTables);
             return false;
         }
-        Map<Long, TableFingerprint> previous = CatalogState.findLatestState(snapshot)
-                .map(CatalogState::indexTables)
-                .orElse(Map.of());
+        Optional<CatalogState> latest = CatalogState.findLatestState(snapshot);
+        Map<Long, TableFingerprint> previous =
+                latest.map(CatalogState::indexTables).orElse(Map.of());
         Compilation pending = compilations.pending();
+        DeliveryPolicy policy = PauseStore.readPolicy(snapshot);
+        if (pending != null) {
+            // A resume waits for the activation, because the active definition may be the mistake that the pause
+            // withholds.
+            policy = policy.withPausesOf(latest.map(CatalogState::policy).orElse(DeliveryPolicy.UNRESTRICTED))
+                    .withDroppedKeyParentIds(compilations.droppedKeyParentIds());
+        }
         CatalogState state = readState(
                 snapshot,
                 compilations.active(),
                 previous,
-                pending == null ? null : readState(snapshot, pending, previous, null));
+                policy,
+                pending == null ? null : readState(snapshot, pending, previous, policy, null));
         List<String> unreachedTables = Triggers.findUnreachedTables(snapshot, tableIds);
         WatchedObjects watched = Sql.queryOneRow(
                 snapshot,
@@ -138,13 +147,14 @@ public final class CatalogRecorder {
             Connection snapshot,
             Compilation compilation,
             Map<Long, TableFingerprint> previous,
+            DeliveryPolicy policy,
             @Nullable CatalogState pending)
             throws SQLException {
         return new CatalogState(
                 compilation.definition().id(),
                 TableFingerprint.readFingerprints(snapshot, compilation.identities(), previous),
                 pending == null ? compilation.tablesAwaitingInit() : pending.tablesAwaitingInit(),
-                pending == null ? PauseStore.readPolicy(snapshot) : pending.policy(),
+                policy,
                 pending);
     }
 }

@@ -4,6 +4,7 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.rules.Compilation;
+import dev.slicerelay.rules.DroppedKeys;
 import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
 import dev.slicerelay.source.Sql;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The <em>target</em> is the rules of the last init, compiled against the catalog. The <em>retained</em> compilation has the
  * rules and the foreign keys that were active at the latest horizon, with the catalog's current columns. If the two differ, the
  * retained one stays active and the target is pending, until a relay activates it.
+ *
+ * @param droppedKeyParentIds see {@link DeliveryPolicy}
  */
 record Compilations(
-        String activeRules, Compilation active, @Nullable Compilation pending) {
+        String activeRules, Compilation active, @Nullable Compilation pending, Set<Long> droppedKeyParentIds) {
     /** {@code snapshot} is in a repeatable-read transaction. */
     static Compilations compileRules(Connection snapshot) throws SQLException {
         Installation.StoredRules rules = Installation.readRules(snapshot);
@@ -38,9 +42,13 @@ record Compilations(
                 .filter(active -> !active.equals(rules) || !target.hasReferencesOf(active.bindings()));
         Optional<Compilation> retained =
                 activeRules.isEmpty() ? Optional.empty() : compileRetained(snapshot, activeRules.get());
-        return retained.isPresent() && canDefer(retained.get(), target)
-                ? new Compilations(activeRules.orElseThrow().text(), retained.get(), target)
-                : new Compilations(rules.text(), target, null);
+        if (retained.isPresent() && canDefer(retained.get(), target)) {
+            DroppedKeys dropped = DroppedKeys.findKeys(snapshot, retained.get());
+            if (!dropped.hasReplacement()) {
+                return new Compilations(activeRules.orElseThrow().text(), retained.get(), target, dropped.parentIds());
+            }
+        }
+        return new Compilations(rules.text(), target, null, Set.of());
     }
 
     /** Returns nothing if the catalog has lost a table or a column that the rules need. */

@@ -1,20 +1,33 @@
 package dev.slicerelay.capture;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which offices are paused, and which removals pause an office.
  *
  * @param allPaused applies to the offices without an entry in {@code offices}
  * @param maxRemovalPercents the {@code max_removal_percent} of each table that has one, by table id
+ * @param droppedKeyParentIds the parent tables of the foreign keys that the active definition follows and the source has dropped
  */
 public record DeliveryPolicy(
-        boolean allPaused, Map<String, OfficePause> offices, Map<Long, Double> maxRemovalPercents) {
-    public static final DeliveryPolicy UNRESTRICTED = new DeliveryPolicy(false, Map.of(), Map.of());
+        boolean allPaused,
+        Map<String, OfficePause> offices,
+        Map<Long, Double> maxRemovalPercents,
+        Set<Long> droppedKeyParentIds) {
+    public static final DeliveryPolicy UNRESTRICTED = new DeliveryPolicy(false, Map.of(), Map.of(), Set.of());
+    public static final DeliveryPolicy ALL_PAUSED = new DeliveryPolicy(true, Map.of(), Map.of(), Set.of());
 
     /** The {@link OfficePause#exemptHorizon} of an office that no removal has paused. */
     static final long NO_HORIZON = -1;
+
+    public DeliveryPolicy {
+        // Absent from the states of source schema 4.
+        droppedKeyParentIds = requireNonNullElse(droppedKeyParentIds, Set.of());
+    }
 
     /**
      * One office's pause.
@@ -40,7 +53,12 @@ public record DeliveryPolicy(
         pauses.putAll(other.offices);
         pauses.replaceAll(
                 (officeId, _) -> other.getPause(officeId).paused() ? other.getPause(officeId) : getPause(officeId));
-        return new DeliveryPolicy(allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents);
+        return new DeliveryPolicy(
+                allPaused || other.allPaused, Map.copyOf(pauses), maxRemovalPercents, droppedKeyParentIds);
+    }
+
+    DeliveryPolicy withDroppedKeyParentIds(Set<Long> tableIds) {
+        return new DeliveryPolicy(allPaused, offices, maxRemovalPercents, tableIds);
     }
 
     public OfficePause getPause(String officeId) {

@@ -11,6 +11,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -42,8 +43,11 @@ public final class Installer {
             Publications.requireUnpublished(connection);
             impactCheck.accept(RulesImpact.readImpact(connection, compilation));
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
-            SourceSchema.migrateSchema(connection, extraScripts, LOCK_RETRY_TIMEOUT);
+            List<String> scripts = new ArrayList<>(extraScripts);
+            scripts.add(RestoreMarker.CREATION_SCRIPT);
+            SourceSchema.migrateSchema(connection, scripts, LOCK_RETRY_TIMEOUT);
             Installation.requireSameOrigin(connection);
+            createRestoreMarker(connection);
             // Triggers come first, so that relays keep delivering under the old rules while a table's lock is
             // unavailable.
             Triggers triggers = new Triggers(connection, RETRY_LIMIT);
@@ -66,6 +70,10 @@ public final class Installer {
             triggers.normalizeTriggers();
             return compilation.definition();
         }
+    }
+
+    private static void createRestoreMarker(Connection connection) throws SQLException {
+        Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, RestoreMarker.CREATION_SCRIPT));
     }
 
     /** The active definition keeps its triggers while another is pending. */
@@ -102,6 +110,7 @@ public final class Installer {
     public void acceptHistory() throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
             Installation.readRules(connection);
+            createRestoreMarker(connection);
             String script = Sql.getResource(Installer.class, "accept-history.sql");
             Retries.retryConflicts(LOCK_RETRY_TIMEOUT, _ -> Sql.executeUpdate(connection, script));
         }

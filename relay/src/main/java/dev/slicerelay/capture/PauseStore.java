@@ -7,6 +7,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,8 @@ public final class PauseStore {
         return new DeliveryPolicy(
                 rows.getFirst().pause().paused(),
                 rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
-                RemovalLimit.readPercents(rows.getFirst().bindings()));
+                RemovalLimit.readPercents(rows.getFirst().bindings()),
+                Set.of());
     }
 
     public static void setPaused(Source source, List<String> officeIds, boolean paused) throws SQLException {

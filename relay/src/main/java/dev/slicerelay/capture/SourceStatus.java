@@ -68,6 +68,7 @@ public record SourceStatus(
         }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
             Installation.requireSameOrigin(snapshot);
+            RestoreMarker.requireMarker(snapshot);
             long[] relationIds =
                     Installation.readRules(snapshot).compileRules(snapshot).getRelationIds();
             List<String> tables = Triggers.findUncapturedTables(snapshot, relationIds);

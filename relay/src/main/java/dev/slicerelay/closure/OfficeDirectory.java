@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.ReferenceKey;
@@ -14,10 +15,13 @@ import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.store.sets.SetStore;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Gives a slot to each office that has ever existed in this store. A deleted office keeps its slot and stays in the office
@@ -31,7 +35,10 @@ final class OfficeDirectory {
     private final Map<String, Integer> slotsByKey = new LinkedHashMap<>();
 
     private final Map<String, Integer> slotsById = new HashMap<>();
+
+    /** Compares ids as the source does, because a token keeps its spelling when that of a citext id changes. */
     private volatile Map<String, Integer> committedSlotsById = Map.of();
+
     private final BitSet toggledSlots = new BitSet();
     private final IntOpenHashSet resolvedMarkers = new IntOpenHashSet();
 
@@ -107,11 +114,22 @@ final class OfficeDirectory {
         if (toggledSlots.isEmpty()) {
             return new int[0];
         }
-        committedSlotsById = Map.copyOf(slotsById);
+        publishSlots();
         int[] slots = toggledSlots.stream().toArray();
         toggledSlots.clear();
         resolvedMarkers.clear();
         return slots;
+    }
+
+    private void publishSlots() {
+        CaseFolding folding = table.getColumns(table.keyColumns()).getFirst().caseFolding();
+        if (folding == null) {
+            committedSlotsById = Map.copyOf(slotsById);
+        } else {
+            Map<String, Integer> slots = new TreeMap<>(Comparator.comparing(folding.createFunction()));
+            slots.putAll(slotsById);
+            committedSlotsById = Collections.unmodifiableMap(slots);
+        }
     }
 
     void writeState(ByteWriter output) {
@@ -127,6 +145,6 @@ final class OfficeDirectory {
         for (int remaining = input.readLength(); remaining > 0; remaining--) {
             slotsById.put(input.readString(), input.readInt(getSlotLimit() - 1));
         }
-        committedSlotsById = Map.copyOf(slotsById);
+        publishSlots();
     }
 }

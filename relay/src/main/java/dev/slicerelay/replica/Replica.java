@@ -54,6 +54,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
     private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     private CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(null);
     private long nextCheckpointNanos;
+    private DroppedKeyGuard droppedKeyGuard = new DroppedKeyGuard();
 
     private Consumer<Position> checkpointListener = _ -> {};
     private volatile @Nullable SliceStore sliceStore;
@@ -198,7 +199,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
             unlockSliceStore();
             current = publishStore();
         } else {
-
+            if (droppedKeyGuard.checkBatch(current.sliceStore(), changes, position.horizon())) {
+                publishPolicy();
+            }
             current.ledger().appendBatch(position, changes, hub::notifyNewHorizon);
             unlockSliceStore();
         }
@@ -214,7 +217,14 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     @Override
     public void applyPolicy(DeliveryPolicy policy) {
-        hub.setPolicy(policy, requireNonNull(store).ledger().getHead().horizon());
+        droppedKeyGuard.setPolicy(policy);
+        publishPolicy();
+    }
+
+    private void publishPolicy() {
+        hub.setPolicy(
+                droppedKeyGuard.getEffectivePolicy(),
+                requireNonNull(store).ledger().getHead().horizon());
     }
 
     @Override
@@ -276,6 +286,7 @@ public final class Replica implements ChangeSink, AutoCloseable {
 
     private void closeStore() {
         store = null;
+        droppedKeyGuard = new DroppedKeyGuard();
         // A checkpoint that completes late must not describe the next store.
         durablePosition = new AtomicReference<>(Position.NONE);
         SliceStore closing = sliceStore;

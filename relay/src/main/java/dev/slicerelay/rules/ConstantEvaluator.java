@@ -73,7 +73,9 @@ final class ConstantEvaluator {
 
     @Nullable
     String evaluateText(String sql) throws SQLException {
-        return Sql.queryOneRow(connection, "SELECT (" + sql + ")::text", row -> Optional.ofNullable(row.getString(1)))
+        return Sql.queryUnprepared(
+                        connection, "SELECT (" + sql + ")::text", row -> Optional.ofNullable(row.getString(1)))
+                .getFirst()
                 .orElse(null);
     }
 
@@ -83,7 +85,7 @@ final class ConstantEvaluator {
                 constants.stream().map(constant -> ", (" + constant.sql() + ")").collect(Collectors.joining());
         String query = "SELECT format_type(pg_typeof(v), -1), CASE WHEN v IS NOT NULL THEN format('%s', v) END"
                 + " FROM (VALUES (" + firstElement + ")" + rows + ") AS constants(v) OFFSET 1";
-        return Sql.queryRows(connection, query, row -> {
+        return Sql.queryUnprepared(connection, query, row -> {
             Constant constant = constants.get(row.getRow() - 1);
             SourceType type =
                     row.getString(1).equals(otherType.name()) ? otherType : SourceType.forName(row.getString(1));

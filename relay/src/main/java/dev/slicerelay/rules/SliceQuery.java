@@ -125,8 +125,11 @@ public final class SliceQuery implements AutoCloseable {
         Table offices = definition.getOfficesTable();
         SourceColumn idColumn = relations.getColumn(
                 definition.officesTable(), offices.keyColumns().getFirst());
-        String officeQuery = "SELECT FROM " + quoteTable(offices) + " office WHERE office."
-                + quoteIdentifier(idColumn.name()) + "::text = ?";
+        String idText = "office." + quoteIdentifier(idColumn.name()) + "::text";
+        String officeQuery = "SELECT FROM " + quoteTable(offices) + " office WHERE "
+                + (idColumn.type().caseFolding() == null
+                        ? idText + " = ?"
+                        : "lower(" + idText + " COLLATE \"default\") = lower(?::text)");
         List<SliceStep> steps = new ArrayList<>();
         for (Rule rule : definition.rules()) {
             String filter = rule.filter() == null

@@ -1,5 +1,6 @@
 package dev.slicerelay.security;
 
+import dev.slicerelay.model.CaseFolding;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Token;
@@ -11,10 +12,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists, rotates, reinstates and revokes office tokens. The source stores only hashes of their secrets. Thread-safe. */
@@ -59,6 +63,7 @@ public final class TokenStore {
     public String resolveOfficeId(Table offices, String officeId) throws SQLException {
         try (Connection connection = source.getConnection()) {
             return findOfficeId(connection, offices, officeId)
+                    .map(readStoredSpellings(connection, offices))
                     .orElseThrow(() -> new ConfigurationException("office '" + officeId + "' is not in table "
                             + offices.getDisplayName() + "; insert its row first"));
         }
@@ -143,7 +148,26 @@ public final class TokenStore {
 
     private static List<String> listOfficeIds(Connection connection, Table offices) throws SQLException {
         String sql = formatQuery(connection, offices, Sql.getResource(TokenStore.class, "list-office-ids.sql"));
-        return Sql.queryRows(connection, sql, row -> row.getString(1));
+        return Sql.queryRows(connection, sql, row -> row.getString(1)).stream()
+                .map(readStoredSpellings(connection, offices))
+                .toList();
+    }
+
+    /** Returns a function that gives a citext id the spelling of its tokens and pause, which outlasts a change of case in its row. */
+    private static UnaryOperator<String> readStoredSpellings(Connection connection, Table offices) throws SQLException {
+        CaseFolding folding =
+                offices.getColumns(offices.keyColumns()).getFirst().caseFolding();
+        if (folding == null) {
+            return UnaryOperator.identity();
+        }
+        UnaryOperator<String> foldCase = folding.createFunction();
+        Map<String, String> spellings = new HashMap<>();
+        Sql.queryRows(
+                        connection,
+                        Sql.getResource(TokenStore.class, "list-stored-office-ids.sql"),
+                        row -> row.getString(1))
+                .forEach(id -> spellings.putIfAbsent(foldCase.apply(id), id));
+        return id -> spellings.getOrDefault(foldCase.apply(id), id);
     }
 
     private static List<Token> insertTokens(Connection connection, List<String> officeIds) throws SQLException {

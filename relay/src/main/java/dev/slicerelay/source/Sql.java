@@ -5,6 +5,7 @@ import dev.slicerelay.io.RowMapper;
 import dev.slicerelay.io.Statements;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -48,6 +49,17 @@ public final class Sql {
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             return Statements.queryRows(statement, mapper, parameters);
+        }
+    }
+
+    /** Runs a query that names a user's type or enum label. A prepared statement would keep the object ids of its first execution. */
+    public static <T> List<T> queryUnprepared(Connection connection, String sql, RowMapper<T> mapper)
+            throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            try (ResultSet result = statement.executeQuery(sql)) {
+                return Statements.mapRows(result, mapper);
+            }
         }
     }
 

@@ -1,0 +1,27 @@
+package dev.slicerelay.capture;
+
+import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/**
+ * Distinguishes a restore with {@code --clean} from a migration. Such a restore drops one object in each transaction, and it drops
+ * policies before any foreign key, trigger or table. The marker is a policy in the schema {@code slicerelay}, so it is missing in
+ * every catalog that the restore has partly dropped.
+ */
+final class RestoreMarker {
+    /** Creates the marker unless it exists. */
+    static final String CREATION_SCRIPT = Sql.getResource(RestoreMarker.class, "create-restore-marker.sql");
+
+    private RestoreMarker() {}
+
+    static void requireMarker(Connection connection) throws SQLException {
+        if (!Sql.queryOneRow(
+                connection, Sql.getResource(RestoreMarker.class, "has-restore-marker.sql"), row -> row.getBoolean(1))) {
+            throw new ConfigurationException(
+                    "a restore has begun to drop the source's objects; once it is complete, run"
+                            + " \"slicerelay accept-history\", or if it was abandoned, repair the schema and run \"slicerelay init\"");
+        }
+    }
+}

@@ -1,0 +1,1 @@
+SELECT EXISTS (SELECT FROM pg_policy WHERE polrelid = 'slicerelay.preparation'::regclass AND polname = 'restore_marker')
