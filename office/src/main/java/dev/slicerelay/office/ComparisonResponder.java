@@ -6,7 +6,9 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonScanner;
+import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -43,7 +45,10 @@ final class ComparisonResponder {
     void submitQuery(ComparisonQuery query, Consumer<Throwable> failureHandler) {
         executor.execute(() -> {
             try {
-                scanner.answerQuery(query, this::sendPage);
+                List<DiscardedRows> trailer = query.scopes().isEmpty() ? List.of() : snapshot.listDiscardedRows();
+                scanner.answerQuery(
+                        query,
+                        (page, last) -> sendPage(last ? DiscardedRows.appendTrailer(page, trailer) : page, last));
             } catch (RuntimeException | OutOfMemoryError e) {
                 if (!cancelled) {
                     failureHandler.accept(e);

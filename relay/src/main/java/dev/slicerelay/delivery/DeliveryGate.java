@@ -2,13 +2,17 @@ package dev.slicerelay.delivery;
 
 import dev.slicerelay.capture.DeliveryPolicy;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.window.DifferenceSink;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.protocol.DiscardedRows;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Applies the relay's {@link DeliveryPolicy} to one session. */
 final class DeliveryGate {
@@ -25,8 +29,8 @@ final class DeliveryGate {
     /** The target of the last transfer whose removals were checked. A worker sets it. */
     private volatile Position checkedTarget = Position.NONE;
 
-    /** The net number of rows that a transfer removes from a table with a limit. */
-    private record Removal(int table, long rowCount, double maxPercent) {}
+    /** The net number of rows that a transfer removes from a table with a limit. {@code table} is -1 for a removed table. */
+    private record Removal(int table, String tableName, long rowCount, double maxPercent) {}
 
     DeliveryGate(String officeId, Supplier<PolicyState> policyState, SessionObserver observer, boolean limitsRemovals) {
         this.officeId = officeId;
@@ -50,52 +54,111 @@ final class DeliveryGate {
         return policyState.get().policy().getPause(officeId).exemptHorizon() == position.horizon();
     }
 
-    /** Returns whether {@link #checkRemovals} must precede the next step of {@code transfer}. */
+    /**
+     * Returns a table to compare if the pending migration may remove a table that has a limit. Only the answer to a comparison,
+     * of whichever table, has its row count.
+     */
+    BitSet findTablesToCompare(SessionSchema schema, Position position) {
+        BitSet tables = new BitSet();
+        if (schema.needsMigration()) {
+            tables.set(0, getLimits(position).keySet().stream().anyMatch(id -> findTable(schema.schema(), id) < 0));
+        }
+        return tables;
+    }
+
+    /** Returns whether {@link #checkRemovals} must precede the next step of {@code transfer}. A stale one has no final target yet. */
     boolean needsRemovalCheck(Transfer transfer) {
-        return !transfer.getTarget().equals(checkedTarget)
+        return !transfer.isStale()
+                && !transfer.getTarget().equals(checkedTarget)
                 && !listRemovals(transfer).isEmpty();
     }
 
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
     void checkRemovals(Transfer transfer) {
-
-        Ledger ledger = transfer.getLedger();
-        SliceView recent = ledger.findView(transfer.getTarget().horizon(), transfer.getSlot());
-        try (SliceView view = recent == null ? ledger.openView(officeId) : recent) {
-            for (Removal removal : listRemovals(transfer)) {
-                long minRemainingCount =
-                        (long) Math.ceil(removal.rowCount() * (100 - removal.maxPercent()) / removal.maxPercent());
-                long remainingCount = view.countRows(removal.table(), minRemainingCount);
-                if (remainingCount < minRemainingCount) {
-                    removalRefused = true;
-                    observer.onRemovalRefused(
-                            officeId,
-                            transfer.getFrom(),
-                            "a delivery would remove " + removal.rowCount() + " of "
-                                    + (removal.rowCount() + remainingCount)
-                                    + " rows from table "
-                                    + view.getSchema().getTable(removal.table()).getDisplayName()
-                                    + ", which exceeds its max_removal_percent");
-                    break;
-                }
+        for (Removal removal : listRemovals(transfer)) {
+            long minRemainingCount =
+                    (long) Math.ceil(removal.rowCount() * (100 - removal.maxPercent()) / removal.maxPercent());
+            long remainingCount =
+                    removal.table() < 0 ? 0 : countRemainingRows(transfer, removal.table(), minRemainingCount);
+            if (remainingCount < minRemainingCount) {
+                removalRefused = true;
+                observer.onRemovalRefused(
+                        officeId,
+                        transfer.getFrom(),
+                        "a delivery would remove " + removal.rowCount() + " of " + (removal.rowCount() + remainingCount)
+                                + " rows from table " + removal.tableName()
+                                + ", which exceeds its max_removal_percent");
+                break;
             }
         }
         checkedTarget = transfer.getTarget();
     }
 
+    /** Counts the rows of {@code table} at the target of {@code transfer}. It may stop once it has reached {@code maxRowCount}. */
+    private long countRemainingRows(Transfer transfer, int table, long maxRowCount) {
+        Ledger ledger = transfer.getLedger();
+        long horizon = transfer.getTarget().horizon();
+        SliceView recent = ledger.findView(horizon, transfer.getSlot());
+        try (SliceView view = recent == null ? ledger.openView(officeId) : recent) {
+            if (recent != null) {
+                return view.countRows(table, maxRowCount);
+            }
+            BitSet otherTables = new BitSet();
+            otherTables.set(0, view.getSchema().tables().size());
+            otherTables.clear(table);
+            GainCounter gains = new GainCounter();
+            boolean isLogged = ledger.writeCatchUp(view, horizon, otherTables, List.of(), gains);
+            return view.countRows(table, Long.MAX_VALUE) - (isLogged ? gains.netRowCount : 0);
+        }
+    }
+
+    private Map<Long, Double> getLimits(Position from) {
+        return limitsRemovals && !isExempt(from) ? policyState.get().policy().maxRemovalPercents() : Map.of();
+    }
+
     private List<Removal> listRemovals(Transfer transfer) {
-        Map<Long, Double> limits = policyState.get().policy().maxRemovalPercents();
-        if (limits.isEmpty() || !limitsRemovals || isExempt(transfer.getFrom())) {
+        Map<Long, Double> limits = getLimits(transfer.getFrom());
+        if (limits.isEmpty()) {
             return List.of();
         }
-        List<Table> tables = transfer.getLedger().getSchema().tables();
-        return IntStream.range(0, tables.size())
-                .filter(table -> limits.containsKey(tables.get(table).id()))
-                .mapToObj(table -> new Removal(
-                        table,
-                        transfer.countNetRemovals(table),
-                        limits.getOrDefault(tables.get(table).id(), 100.0)))
-                .filter(removal -> removal.rowCount() > 0)
-                .toList();
+        Schema schema = transfer.getLedger().getSchema();
+        List<Removal> removals = new ArrayList<>();
+        for (int index = 0; index < schema.tables().size(); index++) {
+            Table table = schema.getTable(index);
+            Double limit = limits.get(table.id());
+            if (limit != null) {
+                removals.add(new Removal(index, table.getDisplayName(), transfer.countNetRemovals(index), limit));
+            }
+        }
+        for (DiscardedRows discarded : transfer.getDiscardedRows()) {
+            Double limit = limits.get(discarded.tableId());
+            if (limit != null && findTable(schema, discarded.tableId()) < 0) {
+                removals.add(new Removal(-1, discarded.tableName(), discarded.rowCount(), limit));
+            }
+        }
+        removals.removeIf(removal -> removal.rowCount() <= 0);
+        return removals;
+    }
+
+    private static int findTable(Schema schema, long tableId) {
+        return schema.tables().stream().map(Table::id).toList().indexOf(tableId);
+    }
+
+    /** Counts the inserts minus the deletes of a difference. */
+    private static final class GainCounter implements DifferenceSink {
+        private long netRowCount;
+
+        @Override
+        public void insertRow(int table, int row, long address) {
+            netRowCount++;
+        }
+
+        @Override
+        public void updateRow(int table, int row, long oldAddress, long newAddress) {}
+
+        @Override
+        public void deleteKey(int table, byte[] key) {
+            netRowCount--;
+        }
     }
 }

@@ -236,7 +236,10 @@ final class DeliveryLoop {
             beginWork(
                     positionUsable
                             ? planner.createPartialReconciliation(
-                                    position, schema.findOutdatedTables(), auditor.getUnrepairedTables())
+                                    position,
+                                    schema.findOutdatedTables(),
+                                    auditor.getUnrepairedTables(),
+                                    gate.findTablesToCompare(schema, position))
                             : planner.createReconciliation(position));
         } else if (pacer.getPollDelayNanos(nowNanos) == 0) {
             deliverChanges(nowNanos);
@@ -303,7 +306,8 @@ final class DeliveryLoop {
     private boolean isReconciliationRequired() {
         return !positionUsable
                 || auditor.isRepairRequired()
-                || !schema.findOutdatedTables().isEmpty();
+                || !schema.findOutdatedTables().isEmpty()
+                || !gate.findTablesToCompare(schema, position).isEmpty();
     }
 
     /** Returns false until the latest ledger has published its first batch. */

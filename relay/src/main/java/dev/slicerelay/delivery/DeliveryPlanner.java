@@ -112,7 +112,16 @@ final class DeliveryPlanner {
             return new DeliveryWork.Comparing(reconciliation);
         }
         reconciliation.close();
-        return createTransfer(reconciliation.getFrom(), reconciliation.getId(), reconciliation.getPhase(), plan);
+        Transfer transfer = new Transfer(
+                ledger,
+                encoder,
+                officeId,
+                reconciliation.getFrom(),
+                reconciliation.getId(),
+                reconciliation.getPhase(),
+                plan);
+        transfer.setDiscardedRows(reconciliation.getDiscardedRows());
+        return new DeliveryWork.Sending(transfer);
     }
 
     private DeliveryWork createTransfer(Position from, long transferId, Phase phase, Plan plan) {

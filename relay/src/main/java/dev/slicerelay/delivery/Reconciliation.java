@@ -7,7 +7,9 @@ import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.window.SliceView;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.protocol.ComparisonQuery;
+import dev.slicerelay.protocol.DiscardedRows;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,10 @@ final class Reconciliation implements AutoCloseable {
                                 .toList(),
                         true);
         };
+    }
+
+    List<DiscardedRows> getDiscardedRows() {
+        return comparison == null ? List.of() : comparison.getDiscardedRows();
     }
 
     boolean isPartial() {

@@ -42,6 +42,14 @@ final class ResumeFilter {
                 .toList();
     }
 
+    long countOmittedInserts(int table) {
+        return omissions.stream()
+                .map(Omission::rows)
+                .filter(omitted -> omitted.table() == table && omitted.operation() == Operation.INSERT)
+                .mapToLong(omitted -> omitted.rows().getLongCardinality())
+                .sum();
+    }
+
     /** Returns which of {@code entries}, the rows of {@code group} from {@code firstRow} on, to send in chunk {@code chunkIndex}. */
     List<RowGroup.Entry> filterEntries(
             Plan plan, RowGroup group, int firstRow, List<RowGroup.Entry> entries, int chunkIndex) {

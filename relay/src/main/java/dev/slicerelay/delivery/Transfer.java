@@ -4,6 +4,7 @@ import dev.slicerelay.ledger.Ledger;
 import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.RowGroup;
 import dev.slicerelay.model.Position;
+import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.Message.Chunk;
 import dev.slicerelay.protocol.PartialChunk;
@@ -39,6 +40,7 @@ final class Transfer implements AutoCloseable {
     /** The cursor before each chunk, and the current cursor last. */
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
+    private List<DiscardedRows> discardedRows = List.of();
     private long requiredHorizon;
     private boolean omitsValues;
     private boolean hasBudgetRequest;
@@ -93,8 +95,23 @@ final class Transfer implements AutoCloseable {
         return plans.getFirst().countUpserts();
     }
 
+    /** Returns how many rows fewer the office has in {@code table} after the commit. The transfer must not be stale. */
     long countNetRemovals(int table) {
-        return plans.stream().mapToLong(plan -> plan.countNetRemovals(table)).sum();
+        long tableId = ledger.getSchema().getTable(table).id();
+        return plans.stream().mapToLong(plan -> plan.countNetRemovals(table)).sum()
+                + filter.countOmittedInserts(table)
+                + discardedRows.stream()
+                        .filter(discarded -> discarded.tableId() == tableId)
+                        .mapToLong(DiscardedRows::rowCount)
+                        .sum();
+    }
+
+    List<DiscardedRows> getDiscardedRows() {
+        return discardedRows;
+    }
+
+    void setDiscardedRows(List<DiscardedRows> rows) {
+        discardedRows = rows;
     }
 
     long getSentRowCount() {

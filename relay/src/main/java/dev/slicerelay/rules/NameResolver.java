@@ -84,6 +84,11 @@ final class NameResolver {
         return followsBindings ? findColumn(tableName, name) : Optional.of(resolveColumn(tableName, name));
     }
 
+    /** Returns the limits of the bindings that are followed, by table id. */
+    Map<Long, Double> getInstalledRemovalLimits() {
+        return followsBindings ? previous.maxRemovalPercents() : Map.of();
+    }
+
     private Optional<SourceTable> findTable(Name name) {
         Optional<SourceTable> table =
                 findBoundTable(name).filter(_ -> followsBindings).or(() -> findNamedTable(name));

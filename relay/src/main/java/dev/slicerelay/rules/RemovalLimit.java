@@ -25,6 +25,8 @@ public final class RemovalLimit {
     }
 
     void bindTable(NameResolver resolver, SchemaBuilder builder, Bindings bindings) {
+        // The limit of a dropped table must still stop its removal from the offices.
+        resolver.getInstalledRemovalLimits().forEach(bindings.maxRemovalPercents()::putIfAbsent);
         resolver.resolveUnlessDropped(table).ifPresent(resolved -> {
             if (!resolver.followsBindings() && builder.getTableIndex(resolved) < 0) {
                 throw new RulesException(

@@ -1,9 +1,11 @@
 package dev.slicerelay.delivery;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.closure.SliceStore;
 import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.plan.Plan;
 import dev.slicerelay.ledger.plan.PlanBuilder;
 import dev.slicerelay.ledger.window.LedgerOptions;
 import dev.slicerelay.ledger.window.SliceView;
@@ -73,6 +75,41 @@ class TransferTest {
                         builder.buildPlan(view))) {
                     assertThat(receiveKeys(transfer)).isEqualTo(keys);
                 }
+            }
+        }
+    }
+
+    @Test
+    void netRemovalsOfResumedTransferExcludeOmittedInserts(@TempDir Path directory) throws IOException {
+        Definition definition =
+                new Definition(1, SCHEMA, 0, true, List.of(new Rule(0, new Rule.AllOffices(), null, 1)));
+        try (SliceStore store = SliceStore.create(directory.resolve("store"), definition)) {
+            store.loadRows(0, List.of(encodeKey("1"), encodeKey("2"), encodeKey("3")));
+            Position from = new Position(1, 1, 1);
+            store.commitBatch(from);
+            Ledger ledger = new Ledger(
+                    store,
+                    1,
+                    from,
+                    new ReentrantLock(),
+                    directory.resolve("ledger"),
+                    LedgerOptions.createDefault(Duration.ofDays(1), Runnable::run));
+            List.of("4", "5", "6", "7").forEach(key -> store.upsertRow(0, encodeKey(key)));
+            ledger.appendBatch(new Position(1, 2, 2), store.commitBatch(new Position(1, 2, 2)), () -> {});
+            ChunkEncoder encoder = new ChunkEncoder(ledger, DeliveryOptions.DEFAULT, new LargeRowBudget(1 << 30));
+            Plan plan = requireNonNull(ledger.planCatchUp("1", from));
+            try (Transfer transfer = new Transfer(ledger, encoder, "1", from, 1, SessionStatus.Phase.LIVE, plan)) {
+                List.of("2", "3", "4", "5", "6").forEach(key -> store.deleteRow(0, encodeKey(key)));
+                ledger.appendBatch(new Position(1, 3, 3), store.commitBatch(new Position(1, 3, 3)), () -> {});
+
+                transfer.beginAt(0, 3, false);
+                while (!transfer.needsCatchUp()) {
+                    transfer.encodeChunks(100);
+                }
+                assertThat(transfer.appendCatchUp()).isTrue();
+
+                // The office's rows 1, 2 and 3 become 1 and 7.
+                assertThat(transfer.countNetRemovals(0)).isOne();
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.Message;
 import dev.slicerelay.protocol.OfficeReport;
 import dev.slicerelay.protocol.RowSource;
@@ -88,6 +89,11 @@ public interface OfficeDatabase extends AutoCloseable {
      * image, and a parked delete or retained row is absent. Any one thread may scan and close it.
      */
     interface ComparisonSnapshot extends RowSource, AutoCloseable {
+        /** Returns the stored rows that no scan visits, and that a migration to the comparison's schema discards. */
+        default List<DiscardedRows> listDiscardedRows() {
+            return List.of();
+        }
+
         @Override
         void close();
     }

@@ -6,6 +6,7 @@ import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.ComparisonQuery.Scope;
+import dev.slicerelay.protocol.DiscardedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +24,7 @@ public final class Comparison implements AutoCloseable {
     private final List<TableComparison> tables;
     private final Deque<TableComparison.PendingScope> pending = new ArrayDeque<>();
     private ComparisonQuery query;
+    private List<DiscardedRows> discardedRows = List.of();
 
     /** Takes ownership of {@code storage}, and expects the answer to {@code firstQuery}. */
     public Comparison(SliceHasher hasher, ComparisonQuery firstQuery, DifferenceSink sink, SpillBuffer storage) {
@@ -55,12 +57,18 @@ public final class Comparison implements AutoCloseable {
         return tables.stream().mapToLong(TableComparison::getRemoteRowCount).sum();
     }
 
+    /** Returns the remote rows that the difference does not cover. */
+    public List<DiscardedRows> getDiscardedRows() {
+        return discardedRows;
+    }
+
     /** Processes the concatenated pages of the answer to {@link #getQuery}. */
     public void processAnswer(byte[] answer) {
         ByteReader input = new ByteReader(answer);
         for (Scope scope : query.scopes()) {
             pending.addAll(tables.get(scope.table()).processAnswer(scope, input));
         }
+        discardedRows = DiscardedRows.readTrailer(input);
         List<Scope> scopes = new ArrayList<>();
         for (long entryCount = 0; entryCount < MAX_ANSWER_ENTRY_COUNT && !pending.isEmpty(); ) {
             TableComparison.PendingScope next = pending.removeLast();

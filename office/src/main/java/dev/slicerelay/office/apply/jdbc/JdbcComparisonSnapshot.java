@@ -19,10 +19,12 @@ import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.DiscardedRows;
 import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -45,6 +47,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private final AtomicBoolean closed = new AtomicBoolean();
     private @Nullable LocalCatalog catalog;
     private @Nullable SchemaMapping schemaMapping;
+    private @Nullable List<DiscardedRows> discardedRows;
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
     private boolean orphanFree;
@@ -84,11 +87,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     public synchronized void scanTable(int table, Consumer<Row> consumer) {
         try {
             requireOpen();
-            if (schemaMapping == null) {
-                catalog = reader.readCatalog();
-                schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
-            }
-            TableMapping mapping = schemaMapping.mapTable(table);
+            TableMapping mapping = getSchemaMapping().mapTable(table);
             long[] pendingKeyHashes = exceptions == null ? new long[0] : scanPendingImages(exceptions, table, consumer);
             long rowCount = mapping == null || mapping.reloaded()
                     ? 0
@@ -107,6 +106,30 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
             throw new OfficeDatabaseException(
                     "cannot read table " + schema.getTable(table).getDisplayName() + ": " + reader.describeError(e), e);
         }
+    }
+
+    @Override
+    public synchronized List<DiscardedRows> listDiscardedRows() {
+        try {
+            requireOpen();
+            if (discardedRows == null) {
+                discardedRows = stored == null || schema.equals(stored)
+                        ? List.of()
+                        : getSchemaMapping().countDiscardedRows();
+            }
+            return discardedRows;
+        } catch (SQLException e) {
+            throw new OfficeDatabaseException(
+                    "cannot count the rows that the migration discards: " + reader.describeError(e), e);
+        }
+    }
+
+    private SchemaMapping getSchemaMapping() throws SQLException {
+        if (schemaMapping == null) {
+            catalog = reader.readCatalog();
+            schemaMapping = new SchemaMapping(reader, catalog, stored, schema);
+        }
+        return schemaMapping;
     }
 
     /** Returns the sorted key hashes of the table's exceptions. */

@@ -1,5 +1,7 @@
 package dev.slicerelay.office.apply.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
@@ -14,6 +16,7 @@ import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.DiscardedRows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,6 +138,25 @@ public final class SchemaMapping {
 
     boolean hasRemovedTables() {
         return diff.listRemovedTables().length > 0;
+    }
+
+    /** Counts the rows of the removed and the {@linkplain TableMapping#reloaded reloaded} tables. */
+    public List<DiscardedRows> countDiscardedRows() throws SQLException {
+        List<DiscardedRows> tables = new ArrayList<>();
+        for (int index = 0; index < storedTables.size(); index++) {
+            int nextIndex = diff.getNextIndex(index);
+            LocalTable local = catalog.findTable(dialect.getTableName(storedTables.get(index)));
+            if (local != null
+                    && (nextIndex == SchemaDiff.ABSENT
+                            || (!diff.getTable(nextIndex).keepsKey()
+                                    && requireNonNull(mapTable(nextIndex)).reloaded()))) {
+                Table table = nextIndex == SchemaDiff.ABSENT ? storedTables.get(index) : schema.getTable(nextIndex);
+                long rowCount = dialect.getSession()
+                        .queryLong("SELECT count(*) FROM " + local.name().toSql());
+                tables.add(new DiscardedRows(table.id(), table.getDisplayName(), rowCount));
+            }
+        }
+        return tables;
     }
 
     /** Returns null if the office database does not have the table. May scan the table if its types or key change. */

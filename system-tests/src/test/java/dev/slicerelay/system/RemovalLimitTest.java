@@ -1,0 +1,85 @@
+package dev.slicerelay.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.LocalCluster;
+import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code max_removal_percent} on migrations, which remove rows that no delete names. */
+final class RemovalLimitTest {
+    @RegisterExtension
+    final ClusterFixture fixture = new ClusterFixture();
+
+    private final LocalCluster cluster = fixture.getCluster();
+    private OfficeProcess office;
+
+    @BeforeEach
+    void startCluster() {
+        fixture.commitSql("""
+                CREATE TABLE branch (id int PRIMARY KEY);
+                CREATE TABLE product (id int PRIMARY KEY);
+                CREATE TABLE unit (id int PRIMARY KEY);
+                CREATE TABLE price (id int PRIMARY KEY, branch_id int, product_id int CONSTRAINT priced REFERENCES product,
+                    unit_id int REFERENCES unit);
+                INSERT INTO branch VALUES (1), (2);
+                INSERT INTO product VALUES (1), (2);
+                INSERT INTO unit VALUES (1), (2), (3);
+                INSERT INTO price SELECT n, 1, 1 + n % 2, 1 + n % 3 FROM generate_series(1, 100) n""");
+        fixture.installRules("""
+                offices: branch
+                rules: [{table: price, office_column: branch_id}]
+                tables: {price: {max_removal_percent: 50}, product: {max_removal_percent: 50}, unit: {max_removal_percent: 50}}
+                """);
+        cluster.startRelay();
+        office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void limitCountsRowsThatAMigrationDiscards() {
+        fixture.commitSql("ALTER TABLE price DROP CONSTRAINT price_pkey, ADD number serial PRIMARY KEY");
+        fixture.awaitExactSlices();
+
+        checkRefusal(
+                "DELETE FROM price WHERE id > 6; ALTER TABLE price DROP CONSTRAINT price_pkey, ADD code serial PRIMARY KEY",
+                "price",
+                94,
+                100);
+        checkRefusal("ALTER TABLE price DROP CONSTRAINT priced", "product", 2, 2);
+        checkRefusal("DROP TABLE unit CASCADE", "unit", 3, 3);
+
+        fixture.commitSql("ALTER TABLE price ADD note text");
+        cluster.waitForOffices(List.of(office));
+    }
+
+    private void checkRefusal(String sql, String table, int removedCount, int rowCount) {
+        fixture.commitSql(sql);
+        assertThat(cluster.runHelperCommand("wait", "--office", "1").exitStatus())
+                .as("exit status of wait for a paused office")
+                .isOne();
+        Polling.waitUntil(
+                "a paused office",
+                ClusterFixture.TIMEOUT,
+                () -> !readPausedOffices().isEmpty());
+        assertThat(readPausedOffices().findValuesAsText("pauseReason"))
+                .singleElement()
+                .asString()
+                .contains(removedCount + " of " + rowCount + " rows from table " + table);
+        assertThat(office.getDatabase().queryLong("SELECT count(*) FROM " + table))
+                .isEqualTo(rowCount);
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(office));
+        cluster.runHelperCommand("verify").requireSuccess();
+    }
+
+    private JsonNode readPausedOffices() {
+        return fixture.readJson("status", "--state", "paused").path("offices");
+    }
+}
