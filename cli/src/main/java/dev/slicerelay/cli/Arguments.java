@@ -1,10 +1,13 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Secrets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 
 /** Parses option values. */
 final class Arguments {
@@ -12,6 +15,14 @@ final class Arguments {
     private static final Duration MAX_DURATION = Duration.ofDays(3650);
 
     private Arguments() {}
+
+    static Path parsePath(String text) {
+        Path path = Path.of(text);
+        if (Secrets.isMisplacedSecret(path)) {
+            throw new CommandLine.TypeConversionException(Secrets.PATH_ERROR);
+        }
+        return path;
+    }
 
     static Duration parseDuration(String text) {
         Matcher matcher = DURATION.matcher(text);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.protocol.Endpoint;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
@@ -78,9 +79,11 @@ public final class Main {
         return commandLine
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, Arguments::parseDuration)
+                .registerConverter(Path.class, Arguments::parsePath)
                 .registerConverter(Endpoint.class, Endpoint::parse)
-                .setParameterExceptionHandler((error, _) -> Errors.reportUsageError(error))
-                .setExecutionExceptionHandler((error, command, _) -> Errors.reportFailure(error, command));
+                .setParameterExceptionHandler((error, arguments) -> Errors.reportUsageError(error, List.of(arguments)))
+                .setExecutionExceptionHandler(
+                        (error, command, parsed) -> Errors.reportFailure(error, command, parsed.originalArgs()));
     }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -5,6 +5,8 @@ import dev.slicerelay.capture.Installation;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.protocol.Token;
+import dev.slicerelay.security.SecuritySettings;
+import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.security.TokenStore;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
@@ -90,8 +92,11 @@ final class TokenCommand {
                 throw new AccessDeniedException(outputDirectory.toString());
             }
             TokenStore store = new TokenStore(source);
+            SecuritySettings settings = new SecurityStore(source).readSettings();
             List<Token> tokens = selection.officeId == null
-                    ? store.createMissingTokens(offices, this::findWrittenToken)
+                    ? store.createMissingTokens(
+                            offices,
+                            id -> findWrittenToken(id).filter(token -> settings.hasCertificate(token.fingerprint())))
                     : List.of(store.createToken(offices, selection.officeId));
             if (outputDirectory == null) {
                 Token token = tokens.getFirst();
@@ -260,6 +265,9 @@ final class TokenCommand {
         int runCommand(Source source) throws SQLException {
             Installation.requireInstalled(source);
             TokenStore store = new TokenStore(source);
+            if (selection.officeId != null && new SecurityStore(source).isRestorePending()) {
+                return revokeLostTokens(source, selection.officeId);
+            }
             int tokenCount = selection.officeId == null
                     ? store.revokeToken(selection.tokenId)
                     : store.revokeOfficeTokens(OfficeIds.resolveId(source, selection.officeId));
@@ -269,6 +277,22 @@ final class TokenCommand {
                             ? "Revoked " + Formats.formatCount(tokenCount, "token") + "."
                             : "No token matches; 'slicerelay token list' shows the valid ones.");
             return tokenCount > 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+
+        /** Relays know tokens that a restore has taken from the source, which may have lost the office's row too. */
+        private int revokeLostTokens(Source source, String typedId) throws SQLException {
+            String officeId;
+            try {
+                officeId = OfficeIds.resolveId(source, typedId);
+            } catch (ConfigurationException _) {
+                officeId = typedId;
+            }
+            int tokenCount = new TokenStore(source).revokeOfficeTokens(officeId);
+            printResult(
+                    Map.of("tokenCount", tokenCount),
+                    "Revoked " + Formats.formatCount(tokenCount, "token") + ", and any token of office '" + officeId
+                            + "' that the source has lost.");
+            return ExitCode.OK;
         }
     }
 }

@@ -35,6 +35,16 @@ final class MainTest {
             2 | token create --all --office 1 | mutually exclusive
             2 | status postgresql://user:hunter2@localhost/shop | Unmatched argument
             2 | status --source mysql://user:hunter2@localhost/shop | invalid PostgreSQL URL
+            2 | status --source postgresql://localhost/shop&password=hunter2 | invalid PostgreSQL URL
+            2 | office --relays localhost:7400 --token-file slicerelay1:7:hunter2 --database office.db | --token-file
+            2 | office --relays localhost:7400 --token-file t --database d --proxi http://user:hunter2@localhost:3128 | --proxi
+            2 | office --relays localhost:7400 --token-file t --database d --proxi=user:hunter2@localhost:3128 | --proxi
+            2 | office --relays localhost:7400,http://user:hunter2@localhost:3128 --token-file t --database d | expected HOST:PORT
+            2 | relay --listen localhost:7400 --data-dir postgresql://user:hunter2@localhost/shop | --data-dir
+            2 | status --password hunter2 | --password
+            2 | status --password=hunter2 | Unknown option
+            2 | init --rules postgresql://user:hunter2@localhost/shop | --rules
+            2 | wait --timeout postgresql://user:hunter2@localhost/shop | invalid duration
             1 | status --source postgresql://user:hunter2@127.0.0.1:UNUSED_PORT/shop | cannot connect to the source
             """)
     void reportsTheCauseWithoutAStackTraceOrSecret(int expectedStatus, String command, String expectedText) {

@@ -27,6 +27,9 @@ public final class PostgresUrl {
     private static final Pattern URL = Pattern.compile(SCHEME.pattern()
             + "(?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?(?<hosts>[^/?@]*)(?:/|(?=\\?)|$)|(?!//))"
             + "(?<dbname>[^?@]*)(?:\\?(?<query>.*))?");
+    /** A password parameter that does not start a parameter of the query would become part of a value that is printed. */
+    private static final Pattern MISPLACED_PASSWORD = Pattern.compile("(?i)password\\s*=");
+
     private static final Pattern HOST = Pattern.compile("(?<name>\\[[\\w:.%]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?");
 
     /** The libpq parameters whose protection the driver cannot give, each with the value that requests none. */
@@ -63,6 +66,8 @@ public final class PostgresUrl {
         if (!matcher.matches()) {
             throw createSyntaxError();
         }
+        refuseMisplacedPassword(matcher.group("user"));
+        refuseMisplacedPassword(matcher.group("dbname"));
         boolean jdbc = matcher.group("jdbc") != null;
         Map<String, String> parameters =
                 new HashMap<>(Map.of("host", "localhost", "port", "5432", "user", System.getProperty("user.name")));
@@ -132,6 +137,9 @@ public final class PostgresUrl {
         for (String pair : query.split("&", -1)) {
             String[] parts = pair.split("=", 2);
             String value = parts.length == 2 ? decodeComponent(parts[1], jdbc) : "";
+            if (!parts[0].matches("(ssl)?password")) {
+                refuseMisplacedPassword(pair);
+            }
             if (!pair.isEmpty()) {
                 parameters.put(translateParameter(decodeComponent(parts[0], jdbc), jdbc), value);
             }
@@ -141,6 +149,13 @@ public final class PostgresUrl {
             parameters.putIfAbsent("sslmode", "verify-full");
         }
         return parameters;
+    }
+
+    private static void refuseMisplacedPassword(@Nullable String component) {
+        if (component != null && MISPLACED_PASSWORD.matcher(component).find()) {
+            throw new ConfigurationException(
+                    "invalid PostgreSQL URL: expected ?password= as the first parameter, or &password= after another");
+        }
     }
 
     private static String translateParameter(String name, boolean jdbc) {

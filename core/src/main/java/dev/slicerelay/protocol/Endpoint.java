@@ -1,6 +1,7 @@
 package dev.slicerelay.protocol;
 
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Secrets;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -15,7 +16,7 @@ public record Endpoint(String host, int port) {
         Matcher matcher = SYNTAX.matcher(text.strip());
         if (!matcher.matches() || Integer.parseInt(matcher.group(3)) > 65_535) {
             throw new ConfigurationException(
-                    "invalid address '" + text + "': expected HOST:PORT with a port up to 65535");
+                    "invalid address '" + Secrets.redactValue(text) + "': expected HOST:PORT with a port up to 65535");
         }
         return new Endpoint(
                 Objects.requireNonNullElse(matcher.group(1), matcher.group(2)), Integer.parseInt(matcher.group(3)));

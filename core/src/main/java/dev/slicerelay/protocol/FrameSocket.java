@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's blocking connection to a relay. One thread may read while another writes, and any thread may close it. */
 public final class FrameSocket implements AutoCloseable {
-    private final Socket socket;
+    private final CountingSocket socket;
     private final InputStream input;
     private final OutputStream output;
     private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
@@ -24,7 +23,7 @@ public final class FrameSocket implements AutoCloseable {
     private long silenceMillis;
     private @Nullable RateLimiter rateLimiter;
 
-    FrameSocket(Socket socket, InputStream input, OutputStream output) {
+    FrameSocket(CountingSocket socket, InputStream input, OutputStream output) {
         this.socket = socket;
         this.input = input;
         this.output = output;
@@ -62,6 +61,7 @@ public final class FrameSocket implements AutoCloseable {
      */
     public @Nullable Message pollMessage(int timeoutMillis) throws IOException {
         socket.setSoTimeout(timeoutMillis);
+        long previousByteCount = socket.getReceivedByteCount();
         try {
             if (body == null) {
                 fillBuffer(header, Long.MAX_VALUE);
@@ -76,7 +76,7 @@ public final class FrameSocket implements AutoCloseable {
             body = null;
             return MessageCodec.decodeMessage(bytes);
         } catch (SocketTimeoutException _) {
-            silenceMillis += timeoutMillis;
+            silenceMillis = timeoutMillis + (socket.getReceivedByteCount() == previousByteCount ? silenceMillis : 0);
             return null;
         } catch (MalformedDataException e) {
             throw new IOException("the relay sent a malformed frame: " + e.getMessage(), e);

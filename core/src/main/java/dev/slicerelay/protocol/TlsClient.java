@@ -6,7 +6,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
 import java.security.cert.CertificateException;
@@ -97,7 +96,7 @@ public final class TlsClient {
 
     private FrameSocket connectToAddress(Endpoint relay, InetSocketAddress address, int timeoutMillis)
             throws IOException {
-        Socket socket = new Socket();
+        CountingSocket socket = new CountingSocket();
         try {
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(timeoutMillis);

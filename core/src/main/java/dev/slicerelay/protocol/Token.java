@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ConfigurationException;
+import dev.slicerelay.model.Secrets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
@@ -48,6 +49,9 @@ public record Token(String officeId, long installationId, String secret, String 
 
     /** Reads a token file, or throws {@link ConfigurationException}. */
     public static Token readFile(Path file) {
+        if (Secrets.isMisplacedSecret(file)) {
+            throw new ConfigurationException("invalid token file: " + Secrets.PATH_ERROR);
+        }
         try (InputStream input = Files.newInputStream(file)) {
             byte[] bytes = input.readNBytes(MessageCodec.MAX_OPENING_FRAME_BYTES);
             // Windows PowerShell redirects output as UTF-16, whose byte order mark starts with 0xFE or 0xFF.

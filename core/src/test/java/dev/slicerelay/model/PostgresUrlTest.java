@@ -48,6 +48,12 @@ class PostgresUrlTest {
                 "postgresql://ann:1/s3cret@host/shop",
                 "postgresql://ann:s3cret@host:99999/shop",
                 "postgresql://ann:1?s3cret@host/shop",
+                "postgresql://host/shop&password=s3cret",
+                "jdbc:postgresql://host/shop;user=ann;Password=s3cret",
+                "jdbc:postgresql://host/shop?user=ann;password=s3cret",
+                "jdbc:postgresql://host/shop?user=ann?password=s3cret",
+                "postgresql://host/shop?sslmode=require password = s3cret",
+                "postgresql://ann;password=s3cret@host/shop",
                 "postgresql:///shop?host=/run/postgresql&password=s3cret"
             })
     void rejectsInvalidUrlWithoutRepeatingPassword(String url) {

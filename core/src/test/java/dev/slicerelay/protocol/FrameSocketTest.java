@@ -16,7 +16,7 @@ class FrameSocketTest {
         Message message = new Message.NewToken("abc");
         byte[] frame = MessageCodec.encodeFrame(message).getFirst();
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Socket client = new Socket(server.getInetAddress(), server.getLocalPort());
+                CountingSocket client = connectSocket(server);
                 Socket peer = server.accept();
                 FrameSocket frames = new FrameSocket(client, client.getInputStream(), client.getOutputStream())) {
             for (int offset = 0; offset < frame.length; offset++) {
@@ -31,5 +31,11 @@ class FrameSocketTest {
             peer.shutdownOutput();
             assertThatThrownBy(() -> frames.readMessage(60_000)).isInstanceOf(EOFException.class);
         }
+    }
+
+    private static CountingSocket connectSocket(ServerSocket server) throws IOException {
+        CountingSocket socket = new CountingSocket();
+        socket.connect(server.getLocalSocketAddress());
+        return socket;
     }
 }

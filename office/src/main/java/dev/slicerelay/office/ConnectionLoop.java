@@ -61,8 +61,8 @@ final class ConnectionLoop {
         while (isRunning()) {
             RelaySelector.Attempt attempt = selector.startAttempt();
             waitUntil(tokenFile
-                    .getDialer()
-                    .connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount())
+                    .connect(dialer ->
+                            dialer.connect(attempt.candidates(), attempt.sticky(), selector.getFailureCount()))
                     .map(connection -> selector.onDisconnected(serveConnection(connection)))
                     .orElseGet(selector::onUnreachable));
         }

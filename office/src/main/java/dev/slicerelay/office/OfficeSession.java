@@ -50,6 +50,9 @@ public final class OfficeSession implements AutoCloseable {
     private long lastMessageMillis;
     private long nextReportMillis;
     private long nextFreshnessCheckMillis;
+    /** The token that this connection's relay has offered, while it cannot be stored. */
+    private Message.@Nullable NewToken unstoredToken;
+
     private OfficeReport report = new OfficeReport(Position.NONE, 0, 0, 0, 0, List.of(), false, "");
 
     /** The {@link Message.Welcome#acceptedMicros} of the latest connection. */
@@ -147,6 +150,7 @@ public final class OfficeSession implements AutoCloseable {
     /** Ends the connection's comparison, and keeps the spool only if its transfer can resume. Idempotent. */
     public void onDisconnected() {
         connection = new Disconnected();
+        unstoredToken = null;
         comparisons.interruptComparison();
         receiver.suspendTransfer();
     }
@@ -172,12 +176,27 @@ public final class OfficeSession implements AutoCloseable {
         return retries.isInPass() || welcomed.exceptions().isSending() ? STEP_INTERVAL_MILLIS : TIMER_INTERVAL_MILLIS;
     }
 
-    /** Sends a {@link Message.FreshnessCheck} after Welcome, and then periodically. Only the office's applications need them. */
+    /**
+     * Sends a {@link Message.FreshnessCheck} after Welcome, and then periodically. Only the office's applications need them. It
+     * also retries a token that could not be stored, which a relay offers only once.
+     */
     void checkFreshnessIfDue() {
         if (connection instanceof Welcomed welcomed && getNowMillis() >= nextFreshnessCheckMillis) {
             nextFreshnessCheckMillis = getNowMillis() + Message.FreshnessCheck.INTERVAL_MILLIS;
             welcomed.link()
                     .send(new Message.FreshnessCheck(environment.wallClock().millis()));
+            if (unstoredToken != null) {
+                storeToken(unstoredToken, welcomed.link());
+            }
+        }
+    }
+
+    private void storeToken(Message.NewToken offer, RelayLink link) {
+        unstoredToken = null;
+        if (listener.storeToken(Token.parse(offer.token()))) {
+            link.send(offer);
+        } else {
+            unstoredToken = offer;
         }
     }
 
@@ -210,11 +229,7 @@ public final class OfficeSession implements AutoCloseable {
         switch (message) {
             case Message.Heartbeat _ -> {}
             case Message.NewToken newToken
-            when connection instanceof Connected connected -> {
-                if (listener.storeToken(Token.parse(newToken.token()))) {
-                    connected.link().send(newToken);
-                }
-            }
+            when connection instanceof Connected connected -> storeToken(newToken, connected.link());
             case Message.Welcome welcome
             when connection instanceof AwaitingWelcome(RelayLink link) -> acceptWelcome(welcome, link);
             case Message.NewSchema(Schema schema) -> replaceSchema(schema);

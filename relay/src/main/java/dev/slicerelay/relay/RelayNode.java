@@ -150,7 +150,7 @@ public final class RelayNode implements AutoCloseable {
                 Installation.requireInstalled(source);
                 return Authenticator.start(source, options.dataDirectory().resolve(CREDENTIALS_DIRECTORY));
             } catch (SQLException e) {
-                if (!Source.isConnectionFailure(e)) {
+                if (!Source.isConnectionFailure(e) && !Source.isResourceShortage(e)) {
                     throw e;
                 }
                 if (first) {

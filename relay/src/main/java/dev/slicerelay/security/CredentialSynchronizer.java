@@ -80,7 +80,7 @@ final class CredentialSynchronizer {
         Credentials merged = mergeStored(connection);
         if (merged.hasRevocationsFor(stored)) {
             LOG.info("Repeating the revocations that the source has lost");
-            CredentialTables.restoreRevocations(connection, merged);
+            CredentialTables.restoreRevocations(connection, merged, stored);
         }
         if (isRestoreDue()) {
             LOG.info("Restoring the tokens and certificates that the source has lost");

@@ -5,6 +5,7 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +59,7 @@ final class CredentialTables {
     }
 
     /** Stores and applies the revocations of {@code merged}. The caller uses {@link #runLocked}. */
-    static void restoreRevocations(Connection connection, Credentials merged) throws SQLException {
+    static void restoreRevocations(Connection connection, Credentials merged, Credentials stored) throws SQLException {
         Sql.executeUpdate(
                 connection,
                 getSql("restore-revocations.sql"),
@@ -71,6 +72,15 @@ final class CredentialTables {
                 getSql("rotate-secrets.sql"),
                 merged.settings().adminPassword(),
                 HexFormat.of().formatHex(merged.settings().commandSecret()));
+        // Commands need a certificate to reach a relay, and all that the source had may have been retired.
+        // A source that had none is in the middle of a restore.
+        List<TlsIdentity> storedIdentities = stored.settings().identities();
+        List<TlsIdentity> identities = merged.settings().identities();
+        if (!storedIdentities.isEmpty()
+                && !identities.isEmpty()
+                && Collections.disjoint(storedIdentities, identities)) {
+            insertIdentity(connection, identities.getLast());
+        }
     }
 
     /** Stores the certificates and tokens of {@code merged} that {@code stored} lacks. The caller uses {@link #runLocked}. */

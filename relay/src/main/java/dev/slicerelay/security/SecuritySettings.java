@@ -19,6 +19,11 @@ public record SecuritySettings(
         return identities.getLast().computeFingerprint();
     }
 
+    public boolean hasCertificate(String fingerprint) {
+        return identities.stream()
+                .anyMatch(identity -> identity.computeFingerprint().equals(fingerprint));
+    }
+
     public boolean matchesCommandSecret(byte[] secret) {
         return MessageDigest.isEqual(commandSecret, secret);
     }

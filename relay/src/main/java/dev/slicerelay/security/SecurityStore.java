@@ -66,6 +66,13 @@ public final class SecurityStore {
         }
     }
 
+    /** Returns whether a relay has reported credentials that the source has lost. */
+    public boolean isRestorePending() throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            return CredentialTables.isRestorePending(connection);
+        }
+    }
+
     public SecuritySettings readSettings() throws SQLException {
         try (Connection connection = source.getConnection()) {
             return readSettings(connection);

@@ -131,6 +131,11 @@ public final class Source implements AutoCloseable {
         return String.valueOf(error.getSQLState()).matches("08...|57P..");
     }
 
+    /** Returns whether the server lacks a free connection, memory or disk space. */
+    public static boolean isResourceShortage(SQLException error) {
+        return String.valueOf(error.getSQLState()).startsWith("53");
+    }
+
     /** Returns whether the server cannot send a row: it has text with no UTF-8 form, or exceeds a size limit. */
     public static boolean isDataError(SQLException error) {
         return String.valueOf(error.getSQLState()).matches("22...|54000");

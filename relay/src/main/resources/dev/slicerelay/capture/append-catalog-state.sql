@@ -4,7 +4,10 @@ WITH input AS (
     SELECT ?::text::oid[] AS relations, ?::text::oid[] AS types, ?::bigint AS checksum,
         ?::text[]::name[] AS vacant_names, ?::text AS state, ?::text AS bindings,
         ?::text AS active_rules, ?::text AS active_bindings, ?::bigint AS pending_definition,
-        coalesce((SELECT max(number) + 1 FROM slicerelay.horizon), (SELECT max(first_horizon) FROM slicerelay.epoch), 1) AS number
+        coalesce((SELECT max(number) + 1 FROM slicerelay.horizon), (
+            -- The latest epoch has no horizon yet. If the server has restarted since, the next one needs its own number.
+            SELECT first_horizon + (server_started_at <> pg_postmaster_start_time())::integer
+            FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1), 1) AS number
 ), current_epoch AS (
     SELECT id FROM (SELECT * FROM slicerelay.epoch ORDER BY first_horizon DESC LIMIT 1) latest
     WHERE server_started_at = pg_postmaster_start_time()

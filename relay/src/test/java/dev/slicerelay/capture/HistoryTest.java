@@ -205,6 +205,25 @@ class HistoryTest {
         }
     }
 
+    @Test
+    void restartBetweenAcceptanceAndFirstHorizonContinuesCapture() throws Exception {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database restored = createSource(server);
+            copyAllTables(createSource(PostgresServer.getShared()), restored);
+            try (Source source = Source.open(restored.jdbcUrl())) {
+                new Installer(source).acceptHistory();
+            }
+
+            server.restart();
+
+            try (TestFeed feed = TestFeed.start(restored)) {
+                insertItem(restored, feed, 1);
+                assertThat(feed.sink.getHistory().containsPosition(feed.sink.getPosition()))
+                        .isTrue();
+            }
+        }
+    }
+
     /** Does the data phase of a dump and restore. The embedded PostgreSQL has no pg_dump. */
     private static void copyAllTables(Database from, Database to) throws SQLException, IOException {
         try (Connection input = from.connect();

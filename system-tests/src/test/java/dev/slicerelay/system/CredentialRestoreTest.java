@@ -134,6 +134,47 @@ class CredentialRestoreTest {
                 .isOne();
     }
 
+    @Test
+    void commandsWorkAfterRestoreOfRetiredCertificate() {
+        createBackup();
+        cluster.startRelay();
+        OfficeProcess office = cluster.startOffice("1", DatabaseKind.SQLITE);
+        Token rotatedToken = rotateCredentials(office);
+        runCommand("certificate", "retire", "--force");
+        // The relay has read the retirement once it has admitted a later connection.
+        office.restart();
+        fixture.awaitExactSlices();
+
+        restoreBackup();
+        awaitReportedLoss();
+
+        assertThat(runCommand("certificate", "show")).contains(rotatedToken.fingerprint());
+        assertThat(source.queryLong("SELECT count(*) FROM slicerelay.tls_identity"))
+                .isOne();
+        runCommand("accept-history");
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void revocationEndsTokenOfBranchThatTheRestoreLost() {
+        createBackup();
+        cluster.startRelay();
+        source.execute("INSERT INTO branch VALUES (9)");
+        runCommand("token", "create", "--office", "2");
+        OfficeProcess office = cluster.startOffice("9", DatabaseKind.SQLITE);
+        cluster.waitForOffices(cluster.getOffices());
+        office.stop();
+        restoreBackup();
+        awaitReportedLoss();
+
+        assertThat(runCommand("token", "revoke", "--office", "9")).contains("that the source has lost");
+        runCommand("accept-history");
+
+        assertThat(fixture.readJson("token", "list"))
+                .map(token -> token.path("office").asText())
+                .containsExactly("1", "2", "3", "2");
+    }
+
     /** Returns the office's new token, which the relay has read back from the source. */
     private Token rotateCredentials(OfficeProcess office) {
         runCommand("certificate", "rotate");

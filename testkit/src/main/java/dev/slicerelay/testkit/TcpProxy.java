@@ -34,6 +34,7 @@ public final class TcpProxy implements AutoCloseable {
     private volatile List<Integer> targetPorts;
     private volatile long blackholeThreshold = Long.MAX_VALUE;
     private volatile Duration delay = Duration.ZERO;
+    private volatile int segmentBytes = SEGMENT_BYTES;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
 
     /** Bytes in transit. An empty segment is the end of the stream. */
@@ -117,6 +118,11 @@ public final class TcpProxy implements AutoCloseable {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    /** Makes later connections forward at most {@code byteCount} bytes at a time, as a network does with packets. */
+    public void setSegmentBytes(int byteCount) {
+        segmentBytes = byteCount;
+    }
+
     /** Removes the blackhole, the delay and the bandwidth limit. */
     public void heal() {
         blackholeThreshold = Long.MAX_VALUE;
@@ -198,7 +204,7 @@ public final class TcpProxy implements AutoCloseable {
         }
 
         private void receiveSegments(Socket from, BlockingQueue<TransitSegment> window) throws InterruptedException {
-            byte[] buffer = new byte[SEGMENT_BYTES];
+            byte[] buffer = new byte[segmentBytes];
             int length;
             do {
                 try {

@@ -2,11 +2,14 @@ package dev.slicerelay.office.apply.jdbc;
 
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.PostgresUrl;
+import dev.slicerelay.model.Secrets;
 import dev.slicerelay.office.apply.OfficeDatabase;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.postgres.PostgresBackend;
 import dev.slicerelay.office.apply.sqlite.SqliteBackend;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /** Opens office databases. */
 public final class OfficeDatabases {
@@ -14,6 +17,8 @@ public final class OfficeDatabases {
     public static final long DEFAULT_MIN_MERGED_ROW_COUNT = Long.getLong("slicerelay.minMergedRows", 20_000);
 
     public static final long NO_PAGE_MERGE = Long.MAX_VALUE;
+
+    private static final Pattern LIBPQ_KEYWORD = Pattern.compile("\\s*(host|hostaddr|port|dbname|user|service)\\s*=");
 
     private OfficeDatabases() {}
 
@@ -58,10 +63,15 @@ public final class OfficeDatabases {
         if (PostgresUrl.hasScheme(target)) {
             return new PostgresBackend(PostgresUrl.parse(target));
         }
-        if (target.isBlank() || target.contains("://") || target.startsWith("jdbc:")) {
+        if (target.isBlank() || target.contains("://") || target.startsWith("jdbc:") || isConnectionString(target)) {
             throw new ConfigurationException(
                     "the office database must be the path of a SQLite file or a postgresql:// URL");
         }
         return new SqliteBackend(Path.of(target));
+    }
+
+    private static boolean isConnectionString(String target) {
+        Path path = Path.of(target);
+        return Secrets.isMisplacedSecret(path) || (LIBPQ_KEYWORD.matcher(target).lookingAt() && !Files.exists(path));
     }
 }
