@@ -28,6 +28,7 @@ public final class BoundSchema {
     private final ForeignKeyBinder.BoundKeys keys;
     private final boolean hasTriggersOrRules;
     private final boolean hasLocalForeignKeys;
+    private final List<LocalForeignKey> actionKeys;
 
     /** {@code validatedLater} selects the foreign keys that are added, with validation, before the commit. */
     public BoundSchema(
@@ -53,6 +54,10 @@ public final class BoundSchema {
         ForeignKeyCycles.requireDeferrableCycles(keys.replicatedKeys());
         hasTriggersOrRules =
                 tables.stream().map(BoundTable::getLocal).anyMatch(table -> table.hasTriggers() || table.hasRules());
+        actionKeys = tables.stream()
+                .flatMap(table -> catalog.getForeignKeysTo(table.getLocal().name()).stream())
+                .filter(key -> !key.actions().isEmpty())
+                .toList();
         hasLocalForeignKeys = tables.stream()
                 .anyMatch(table -> table.getParentLinks().stream().anyMatch(link -> link.reference() == null)
                         || table.getChildLinks().stream().anyMatch(link -> link.reference() == null));
@@ -65,6 +70,11 @@ public final class BoundSchema {
     /** Returns whether a replicated table is at either end of a foreign key that the source does not have. */
     public boolean hasLocalForeignKeys() {
         return hasLocalForeignKeys;
+    }
+
+    /** Returns the declared foreign keys to replicated tables that have an action. */
+    public List<LocalForeignKey> getActionKeys() {
+        return actionKeys;
     }
 
     public LocalCatalog getCatalog() {

@@ -38,6 +38,16 @@ public final class BoundTable {
         }
     }
 
+    /** Which changes of a delivery can remove a reference. */
+    public enum Referrer {
+        /** None, because the child's table is local. */
+        LOCAL_TABLE,
+        /** The delete of the child. */
+        LOCAL_COLUMN,
+        /** The delete or an update of the child. */
+        REPLICATED_COLUMNS
+    }
+
     /**
      * A foreign key to this table.
      *
@@ -49,6 +59,7 @@ public final class BoundTable {
      */
     public record ChildLink(
             @Nullable Reference reference,
+            Referrer referrer,
             Lookup lookup,
             RowMapper<String> labelMapper,
             @Nullable Lookup successorLookup,
@@ -73,6 +84,9 @@ public final class BoundTable {
     private final List<LocalColumn> addedColumns;
     private final boolean exactTypes;
     private final boolean hasAmounts;
+    /** Whether the office process has created the table, and the text columns of its key still compare as they did. */
+    private final boolean hasOwnKey;
+
     private final Lookup rowLookup;
     private final Lookup sizeLookup;
     private final RowMapper<byte[]> rowDecoder;
@@ -112,6 +126,10 @@ public final class BoundTable {
                 && indexes.stream()
                         .allMatch(column -> codec.isExactType(
                                 columns.get(column), localColumns.get(column).type()));
+        hasOwnKey = local.managed()
+                && keyColumns.stream()
+                        .filter(column -> column.kind() == ValueKind.TEXT)
+                        .allMatch(column -> hasOriginalComparison(column, codec));
         hasAmounts = columns.stream().anyMatch(column -> column.kind() == ValueKind.AMOUNT);
         List<Lookup.Match> keyMatches = new ArrayList<>();
         for (Lookup.Match match : matchColumns(table.keyColumns())) {
@@ -148,13 +166,20 @@ public final class BoundTable {
         return sizes.toString();
     }
 
+    private boolean hasOriginalComparison(Column column, ValueCodec codec) {
+        LocalColumn stored = local.getColumn(column.name());
+        return !stored.hasInexactCollation()
+                && (codec.isExactType(column, stored.type())
+                        || BYTEWISE_TYPE.matcher(stored.type()).matches());
+    }
+
     /** Where 0 equals -0, or 'a' equals 'A', the delete of an old key would hit the row with the new key. */
     private boolean isComparedBytewise(Column column) {
         return switch (column.kind()) {
             case REAL, DOUBLE, PADDED_TEXT -> false;
             case NUMERIC -> exactTypes;
             case TEXT ->
-                local.managed()
+                hasOwnKey
                         && !hasExtensionType(column)
                         && BYTEWISE_TYPE.matcher(column.sqlType()).matches();
             default -> true;
@@ -169,7 +194,7 @@ public final class BoundTable {
 
     /** Returns whether a user's type or collation, or citext under another locale, may equate keys that are distinct at the source. */
     public boolean mayEquateDistinctKeys() {
-        return local.managed()
+        return hasOwnKey
                 ? keyColumns.stream().anyMatch(this::hasExtensionType)
                 : !keyColumns.stream().allMatch(this::isComparedBytewise);
     }

@@ -7,19 +7,21 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.Referrer;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.protocol.Operation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,10 @@ final class ForeignKeyBinder {
                 bindLocalKey(key);
             }
         }
+        for (BoundTable table : tables) {
+            // The children in local tables come last.
+            table.getChildLinks().sort(Comparator.comparing(link -> link.referrer() == Referrer.LOCAL_TABLE));
+        }
         return new BoundKeys(replicatedKeys, tablesWithUncheckedKeys);
     }
 
@@ -102,6 +108,7 @@ final class ForeignKeyBinder {
                 parent,
                 new ChildLink(
                         reference,
+                        Referrer.REPLICATED_COLUMNS,
                         ignorePadding(createLookup(
                                 SqlText.joinEach(
                                         child.matchColumns(childKey),
@@ -125,8 +132,11 @@ final class ForeignKeyBinder {
             // SQLite accepts such a foreign key, and fails the statements that it affects.
             return;
         }
-        BoundTable child = findBoundTable(localChild);
-        if (child != null && !child.findColumns(key.childColumns()).contains(-1)) {
+        BoundTable child = listBoundTables(localChild).findFirst().orElse(null);
+        if (child != null
+                && child.getLocal().name().equals(localChild.name())
+                && !child.findColumns(key.childColumns()).contains(-1)
+                && catalog.isReadable(localParent.name())) {
             List<Lookup.Match> matches = matchLocalColumns(
                     localParent, "", key.parentColumns(), child, child.findColumns(key.childColumns()));
             child.getParentLinks()
@@ -137,101 +147,16 @@ final class ForeignKeyBinder {
         } else {
             tablesWithUncheckedKeys.add(key.child());
         }
-        BoundTable parent = findBoundTable(localParent);
-        if (parent != null) {
-            addLocalChildLinks(key, localChild, parent);
-        }
-    }
-
-    private static void addLocalChildLinks(LocalForeignKey key, LocalTable child, BoundTable parent) {
-        List<String> labelColumns = child.getPrimaryKey().isEmpty() ? key.childColumns() : child.getPrimaryKey();
-        String outputs = SqlText.joinEach(labelColumns, ", ", column -> "c." + SqlText.quoteName(column));
-        RowMapper<String> labelMapper = result -> {
-            List<String> values = new ArrayList<>();
-            for (int column = 1; column <= labelColumns.size(); column++) {
-                values.add(result.getString(column));
-            }
-            return Labels.formatLabel(child.name().toString(), values);
-        };
-        String from = key.child().toSql() + " c";
-        List<Integer> columns = parent.findColumns(key.parentColumns());
-        boolean mayDiffer = mayCompareDifferently(key, child, parent.getLocal());
-        List<Lookup.Match> matches;
-        if (columns.contains(-1) || (isKey(parent, columns) && mayDiffer)) {
-            // Images do not have the value of a local column. And in SQLite, only a join finds '7' as a child of 7.
-            columns = parent.getTable().keyColumns();
-            from += " JOIN " + parent.getSqlName() + " p ON " + key.formatJoin("c");
-            matches = matchLocalColumns(
-                    parent.getLocal(), "p.", SqlText.getColumnNames(parent.getTable(), columns), parent, columns);
-        } else {
-            matches = matchLocalColumns(child, "c.", key.childColumns(), parent, columns);
-        }
-        Lookup successorLookup = createSuccessorLookup(parent, columns);
-        addChildLink(
-                parent,
-                new ChildLink(
-                        null,
-                        new Lookup(outputs, from, matches, false),
-                        labelMapper,
-                        successorLookup,
-                        false,
-                        key.defersUpdate()));
-        // Only a SQLite table has a definition.
-        if (!mayDiffer || child.definition().isEmpty()) {
-            return;
-        }
-        // These find the children that the first lookup misses. They read the old parent, so none is deferred.
-        List<Lookup.Match> parentMatches = matchLocalColumns(
-                parent.getLocal(), "p.", SqlText.getColumnNames(parent.getTable(), columns), parent, columns);
-        for (String condition : listIndirectJoins(key, child, parent.getLocal(), successorLookup != null)) {
-            String tables = key.child().toSql() + " c JOIN " + parent.getSqlName() + " p ON " + condition;
-            addChildLink(
-                    parent,
-                    new ChildLink(
-                            null,
-                            new Lookup(outputs, tables, parentMatches, false),
-                            labelMapper,
-                            successorLookup,
-                            false,
-                            false));
-        }
-    }
-
-    private static List<String> listIndirectJoins(
-            LocalForeignKey key, LocalTable child, LocalTable parent, boolean isLookupByValue) {
-        List<String> conditions = new ArrayList<>();
-        List<String> directMatches = new ArrayList<>();
-        for (int index = 0; index < key.childColumns().size(); index++) {
-            String childName = key.childColumns().get(index);
-            String parentName = key.parentColumns().get(index);
-            String childValue = "c." + SqlText.quoteName(childName);
-            directMatches.add(childValue + " = +p." + SqlText.quoteName(parentName));
-            if (parent.getColumn(parentName).type().matches("(?is).*(CHAR|CLOB|TEXT).*")
-                    && child.getColumn(childName).type().matches("(?is)|ANY|.*BLOB.*")) {
-                // A comparison of these two columns converts neither. Only numbers sort before the empty text.
-                conditions.add(key.formatJoin("+c") + " AND " + childValue + " < ''");
+        for (BoundTable parent : listBoundTables(localParent).toList()) {
+            // The database refuses a write that a child in an unreadable table prevents.
+            if (catalog.isReadable(localChild.name())
+                    || (!key.actions().isEmpty()
+                            && !catalog.canGuardActions(parent.getLocal().name()))) {
+                new LocalChildLinks(codec, key, localChild, child, parent)
+                        .listLinks()
+                        .forEach(link -> addChildLink(parent, link));
             }
         }
-        if (isLookupByValue) {
-            conditions.add(key.formatJoin("c") + " AND NOT (" + String.join(" AND ", directMatches) + ")");
-        }
-        return conditions;
-    }
-
-    /** SQLite matches a child by its parent's affinity and collation. A column's type does not include its collation. */
-    private static boolean mayCompareDifferently(LocalForeignKey key, LocalTable child, LocalTable parent) {
-        return hasDifferentTypes(key, child, parent)
-                || (child.definition() + parent.definition())
-                        .toUpperCase(Locale.ROOT)
-                        .contains("COLLATE");
-    }
-
-    private static boolean hasDifferentTypes(LocalForeignKey key, LocalTable child, LocalTable parent) {
-        return IntStream.range(0, key.childColumns().size())
-                .anyMatch(index -> !child.getColumn(key.childColumns().get(index))
-                        .type()
-                        .equalsIgnoreCase(
-                                parent.getColumn(key.parentColumns().get(index)).type()));
     }
 
     private static void addChildLink(BoundTable parent, ChildLink link) {
@@ -280,11 +205,11 @@ final class ForeignKeyBinder {
         return new Lookup(children.outputs(), children.from(), matches, children.locking());
     }
 
-    private static @Nullable Lookup createSuccessorLookup(BoundTable table, List<Integer> columns) {
+    static @Nullable Lookup createSuccessorLookup(BoundTable table, List<Integer> columns) {
         return isKey(table, columns) ? null : createLookup("1", table, columns, table, columns);
     }
 
-    private static List<Lookup.Match> matchLocalColumns(
+    static List<Lookup.Match> matchLocalColumns(
             LocalTable searched, String qualifier, List<String> names, BoundTable input, List<Integer> inputColumns) {
         return IntStream.range(0, names.size())
                 .mapToObj(index -> new Lookup.Match(
@@ -302,14 +227,12 @@ final class ForeignKeyBinder {
                 .collect(Collectors.toSet());
     }
 
-    private @Nullable BoundTable findBoundTable(LocalTable local) {
+    private Stream<BoundTable> listBoundTables(LocalTable local) {
         return tables.stream()
-                .filter(table -> table.getLocal().name().equals(local.name()))
-                .findFirst()
-                .orElse(null);
+                .filter(table -> catalog.sharesRows(table.getLocal().name(), local.name()));
     }
 
-    private static boolean isKey(BoundTable table, List<Integer> columns) {
+    static boolean isKey(BoundTable table, List<Integer> columns) {
         return Set.copyOf(columns).equals(Set.copyOf(table.getTable().keyColumns()));
     }
 }

@@ -7,13 +7,19 @@ import dev.slicerelay.office.apply.catalog.LocalTable.LocalIndex;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.Operation;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -23,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCatalog {
     private final Comparator<TableName> tableOrder;
     private final Map<TableName, LocalTable> tables;
+    private final Map<TableName, TableName> partitionParents = new HashMap<>();
+    private final Set<TableName> unreadableTables = new HashSet<>();
+    private final Set<TableName> unguardableTables = new HashSet<>();
     private final Map<MemberName, LocalForeignKey> foreignKeys = new LinkedHashMap<>();
     private final Map<TableName, List<LocalForeignKey>> keysByChild;
     private final Map<TableName, List<LocalForeignKey>> keysByParent;
@@ -34,6 +43,8 @@ public final class LocalCatalog {
      * @param defersUpdate the same for a change of the referenced values
      * @param deferrable whether a child can be written before its parent
      * @param enforced false if the key is NOT ENFORCED or its triggers do not fire
+     * @param operandSuffixes for each child column, the cast and the collation with which the database compares it
+     * @param actions the operations on a parent for which the key declares CASCADE, SET NULL or SET DEFAULT
      */
     public record LocalForeignKey(
             String name,
@@ -45,14 +56,44 @@ public final class LocalCatalog {
             boolean defersDelete,
             boolean defersUpdate,
             boolean deferrable,
-            boolean enforced) {
+            boolean enforced,
+            List<String> operandSuffixes,
+            Set<Operation> actions) {
+        /** Creates a key with no action, whose columns are compared as they are. */
+        public LocalForeignKey(
+                String name,
+                TableName child,
+                List<String> childColumns,
+                TableName parent,
+                List<String> parentColumns,
+                List<String> equalityOperators,
+                boolean defersDelete,
+                boolean defersUpdate,
+                boolean deferrable,
+                boolean enforced) {
+            this(
+                    name,
+                    child,
+                    childColumns,
+                    parent,
+                    parentColumns,
+                    equalityOperators,
+                    defersDelete,
+                    defersUpdate,
+                    deferrable,
+                    enforced,
+                    Collections.nCopies(childColumns.size(), ""),
+                    Set.of());
+        }
+
         /** Returns the join condition between the parent, under the alias {@code p}, and {@code childAlias}. */
         public String formatJoin(String childAlias) {
             return SqlText.joinRange(
                     childColumns.size(),
                     " AND ",
                     index -> "p." + SqlText.quoteName(parentColumns.get(index)) + " " + equalityOperators.get(index)
-                            + " " + childAlias + "." + SqlText.quoteName(childColumns.get(index)));
+                            + " " + childAlias + "." + SqlText.quoteName(childColumns.get(index))
+                            + operandSuffixes.get(index));
         }
     }
 
@@ -76,6 +117,15 @@ public final class LocalCatalog {
                             new ArrayList<>(),
                             new ArrayList<>(),
                             nameOrder));
+            if (result.getString(8) != null) {
+                partitionParents.put(name, readName(result, 8));
+            }
+            if (!result.getBoolean(10)) {
+                unreadableTables.add(name);
+            }
+            if (!result.getBoolean(11)) {
+                unguardableTables.add(name);
+            }
         });
         session.scanRows(SqlText.loadResource(directory + "/columns"), this::addColumn);
         session.scanRows(SqlText.loadResource(directory + "/indexes"), this::addIndexColumn);
@@ -112,8 +162,33 @@ public final class LocalCatalog {
         return keysByChild.getOrDefault(child, List.of());
     }
 
+    /** Includes the keys to a partition of {@code parent}, and to a table of which it is a partition. */
     public List<LocalForeignKey> getForeignKeysTo(TableName parent) {
-        return keysByParent.getOrDefault(parent, List.of());
+        return partitionParents.isEmpty()
+                ? keysByParent.getOrDefault(parent, List.of())
+                : foreignKeys.values().stream()
+                        .filter(key -> sharesRows(key.parent(), parent))
+                        .toList();
+    }
+
+    /** Returns whether the tables are the same, or one is a direct or indirect partition of the other. */
+    boolean sharesRows(TableName first, TableName second) {
+        return isPartOf(first, second) || isPartOf(second, first);
+    }
+
+    private boolean isPartOf(TableName table, TableName ancestor) {
+        TableName parent = partitionParents.get(table);
+        return isSameTable(table, ancestor) || (parent != null && isPartOf(parent, ancestor));
+    }
+
+    /** Returns whether the office's role may read all rows of {@code table}. */
+    boolean isReadable(TableName table) {
+        return !unreadableTables.contains(table);
+    }
+
+    /** Returns whether the office can notice the foreign key actions that its writes to {@code table} run. */
+    public boolean canGuardActions(TableName table) {
+        return !unguardableTables.contains(table);
     }
 
     public boolean isEmpty() {
@@ -136,7 +211,8 @@ public final class LocalCatalog {
                             result.getBoolean(7),
                             result.getString(8),
                             result.getString(9),
-                            result.getString(10)));
+                            result.getString(10),
+                            result.getBoolean(11)));
         }
     }
 
@@ -172,12 +248,26 @@ public final class LocalCatalog {
                     result.getBoolean(8),
                     result.getBoolean(9),
                     result.getBoolean(10),
-                    result.getBoolean(11));
+                    result.getBoolean(11),
+                    new ArrayList<>(),
+                    readActions(result));
             foreignKeys.put(name, key);
         }
         key.childColumns().add(result.getString(6));
         key.parentColumns().add(result.getString(7));
         key.equalityOperators().add(result.getString(12));
+        key.operandSuffixes().add(result.getString(13));
+    }
+
+    private static Set<Operation> readActions(ResultSet result) throws SQLException {
+        Set<Operation> actions = EnumSet.noneOf(Operation.class);
+        if (result.getBoolean(14)) {
+            actions.add(Operation.DELETE);
+        }
+        if (result.getBoolean(15)) {
+            actions.add(Operation.UPDATE);
+        }
+        return actions;
     }
 
     private static TableName readName(ResultSet result, int column) throws SQLException {

@@ -38,6 +38,7 @@ public record LocalTable(
      * @param constantDefault the SQL expression of the value that an insert gives it, or null if that value may vary
      * @param equalityOperator qualified if the type is not built in, because its schema may be outside the search path
      * @param identitySequence the sequence of a column that is GENERATED ALWAYS AS IDENTITY
+     * @param hasInexactCollation whether its collation may equate distinct texts. In SQLite, it is known only for the primary key.
      */
     public record LocalColumn(
             String name,
@@ -47,7 +48,8 @@ public record LocalTable(
             boolean generated,
             @Nullable String constantDefault,
             String equalityOperator,
-            @Nullable String identitySequence) {}
+            @Nullable String identitySequence,
+            boolean hasInexactCollation) {}
 
     /** An expression appears in {@code columns} as an empty name. */
     public record LocalIndex(String name, List<String> columns, boolean unique, boolean primary, boolean partial) {

@@ -9,8 +9,17 @@ import java.util.List;
  * @param outputs the SQL select list
  * @param from the SQL FROM clause
  * @param locking whether other connections must be kept from changing or referencing the row found
+ * @param findsAll whether the query returns the other matching rows too
  */
-public record Lookup(String outputs, String from, List<Match> matches, boolean locking) {
+public record Lookup(String outputs, String from, List<Match> matches, boolean locking, boolean findsAll) {
+    public Lookup(String outputs, String from, List<Match> matches, boolean locking) {
+        this(outputs, from, matches, locking, false);
+    }
+
+    public Lookup withAllRows() {
+        return new Lookup(outputs, from, matches, locking, true);
+    }
+
     /**
      * The condition that {@code expression}, which has the type of {@code localColumn}, equals one value of the input row.
      *

@@ -3,6 +3,7 @@ package dev.slicerelay.office.apply.dialect;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -20,6 +21,12 @@ import java.util.function.Consumer;
 
 /** Reads and writes batches of rows. Each write returns the number of rows that it affected. */
 public interface RowStatements {
+    /** The start of the message with which a write fails if the action of a foreign key has changed a row. */
+    String ACTION_MESSAGE = "referenced by a row that a foreign key action would change";
+
+    /** One operation on {@code rows}, which are keys for a delete. Only an update has {@code columns}. */
+    record TableWrite(BoundTable table, Operation operation, List<Integer> columns, RowBatch rows) {}
+
     /** Receives the row that a {@link Lookup} found for the input row at {@code rowIndex}. */
     @FunctionalInterface
     interface MatchConsumer {
@@ -47,6 +54,12 @@ public interface RowStatements {
      * transaction. No column may be altered afterwards.
      */
     void guardReplicatedValues(List<BoundTable> tables) throws SQLException;
+
+    /** Makes each write of this transaction fail with {@link #ACTION_MESSAGE} if a foreign key to its table changes a row. */
+    void guardActions(BoundSchema schema) throws SQLException;
+
+    /** As {@link #guardActions}, for a migration's deletes from {@code tables}. A database that suspends its foreign keys needs none. */
+    default void guardMigration(List<Table> tables) throws SQLException {}
 
     /** Runs {@code action}, which writes none of {@code tables}, and keeps its triggers from changing their replicated values. */
     default void runGuarded(List<BoundTable> tables, SqlAction action) throws SQLException {
@@ -99,6 +112,9 @@ public interface RowStatements {
     }
 
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
+
+    /** Runs {@code writes} in their order, so that no foreign key between their rows fails or acts. Foreign keys must be deferred. */
+    int writeTogether(List<TableWrite> writes) throws SQLException;
 
     /**
      * Reports the message and index of rows that a write would refuse, as far as that is cheaper than one attempt for each

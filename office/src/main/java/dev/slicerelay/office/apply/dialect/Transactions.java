@@ -40,6 +40,9 @@ public abstract class Transactions {
     /** Returns whether an orphan that already exists can hide a new one from the check at commit. */
     public abstract boolean canMaskViolations();
 
+    /** Makes {@link Dialect#readCatalogVersion} cover {@code tables}, even if no delivery has written them yet. */
+    public void watchTables(List<Table> tables) {}
+
     /** Keeps other connections from writing or locking rows of {@code tables} during the transaction. Readers continue. */
     public void excludeWriters(List<Table> tables) throws SQLException {}
 

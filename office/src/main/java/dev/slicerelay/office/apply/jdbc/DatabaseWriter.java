@@ -313,7 +313,12 @@ final class DatabaseWriter implements AutoCloseable {
             boolean assumesSameCatalog = false;
             try {
                 SqlAttempt attempt = beginAttempt(strategy, compareSchema(work.schema()));
+                dialect.getTransactions().watchTables(work.schema().tables());
                 dialect.getTransactions().excludeWriters(lockedTables);
+                if (compareSchema(work.schema()) == SchemaChange.MIGRATION) {
+                    dialect.getRowStatements()
+                            .guardMigration(work.previous().schema().tables());
+                }
                 assumesSameCatalog = executor.assumesSameCatalog(attempt);
                 Optional<WorkExecutor.Result> result = executor.executeWork(work, attempt, storedSchema);
                 if (result.isPresent()) {

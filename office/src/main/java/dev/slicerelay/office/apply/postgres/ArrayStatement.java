@@ -90,7 +90,7 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
                 "SELECT found.*, _slicerelay_position FROM ",
                 values,
                 ", LATERAL (SELECT " + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
-                        + formatEqualities(values, 0, values.size()) + " LIMIT 1"
+                        + formatEqualities(values, 0, values.size()) + (lookup.findsAll() ? "" : " LIMIT 1")
                         + (lookup.locking() ? " FOR UPDATE" : "") + ") found");
     }
 

@@ -5,6 +5,8 @@ import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.Lookup;
@@ -71,6 +73,16 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
         PostgresTriggerGuard.createGuards(dialect.getSession(), tables);
+    }
+
+    @Override
+    public void guardActions(BoundSchema schema) throws SQLException {
+        PostgresActionGuard.guardWrites(dialect.getSession(), schema);
+    }
+
+    @Override
+    public void guardMigration(List<Table> tables) throws SQLException {
+        PostgresActionGuard.guardDeletes(dialect.getSession(), tables);
     }
 
     @Override
@@ -151,6 +163,38 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public int deleteRows(BoundTable table, RowBatch keys) throws SQLException {
         return executeWrite(table, Operation.DELETE, getWrite(table, Operation.DELETE, List.of()), keys);
+    }
+
+    /** Foreign keys are checked, and act, at the end of a statement. Each count completes its write before the next one starts. */
+    @Override
+    public int writeTogether(List<TableWrite> writes) throws SQLException {
+        List<ArrayStatement> parts = writes.stream()
+                .map(write -> getWrite(write.table(), write.operation(), write.columns()))
+                .toList();
+        String sql = "WITH "
+                + SqlText.joinRange(
+                        parts.size(),
+                        ", ",
+                        index -> "_slicerelay_write_" + index + " AS ("
+                                + parts.get(index).sql() + " RETURNING 1)")
+                + " SELECT "
+                + SqlText.joinRange(
+                        parts.size(), " + ", index -> "(SELECT count(*) FROM _slicerelay_write_" + index + ")");
+        try (PreparedStatement statement = dialect.getSession().getConnection().prepareStatement(sql)) {
+            int parameterCount = 0;
+            for (int index = 0; index < parts.size(); index++) {
+                setArrays(
+                        statement,
+                        parameterCount,
+                        parts.get(index).values(),
+                        writes.get(index).rows());
+                parameterCount += parts.get(index).values().size();
+            }
+            try (ResultSet result = statement.executeQuery()) {
+                result.next();
+                return result.getInt(1);
+            }
+        }
     }
 
     /** A failed attempt costs four round trips and an entry in the server's log. A loop in the server costs neither. */
@@ -292,13 +336,17 @@ final class PostgresRowStatements implements RowStatements {
             insertedRowCount = 0;
         }
         PreparedStatement statement = dialect.getSession().prepareStatement(definition.sql());
-        List<Lookup.Match> values = definition.values();
+        setArrays(statement, 0, definition.values(), rows);
+        return statement;
+    }
+
+    private void setArrays(PreparedStatement statement, int offset, List<Lookup.Match> values, RowBatch rows)
+            throws SQLException {
         @Nullable BinaryArray[] arrays = BinaryArray.encodeArrays(values, rows);
         for (int index = 0; index < values.size(); index++) {
             BinaryArray array = arrays[index];
-            statement.setObject(index + 1, array != null ? array : encodeTexts(values.get(index), rows));
+            statement.setObject(offset + index + 1, array != null ? array : encodeTexts(values.get(index), rows));
         }
-        return statement;
     }
 
     private @Nullable String[] encodeTexts(Lookup.Match match, RowBatch rows) {

@@ -21,14 +21,25 @@ final class PostgresTransactions extends Transactions {
     /** Whether the last catalog version had a constraint that is DEFERRABLE INITIALLY IMMEDIATE. */
     private boolean needsDeferral;
 
+    private List<Table> watchedTables = List.of();
+
     PostgresTransactions(Dialect dialect, PostgresRowStatements rowStatements) {
         super(dialect);
         this.rowStatements = rowStatements;
     }
 
+    @Override
+    public void watchTables(List<Table> tables) {
+        watchedTables = tables;
+    }
+
     /** Also defers any constraint that has become deferrable. */
     long readCatalogVersion() throws SQLException {
-        try (ResultSet result = session.prepareStatement(CATALOG_VERSION_QUERY).executeQuery()) {
+        try (ResultSet result = session.bindParameters(
+                        CATALOG_VERSION_QUERY,
+                        watchedTables.stream().map(Table::namespace).toArray(String[]::new),
+                        watchedTables.stream().map(Table::name).toArray(String[]::new))
+                .executeQuery()) {
             result.next();
             if (result.getBoolean(2) && !needsDeferral) {
                 session.executeUpdate(DEFER_CONSTRAINTS);

@@ -79,6 +79,7 @@ public final class ChangeApplier {
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending);
+        dialect.getRowStatements().guardActions(schema);
         if (schema.hasTriggersOrRules()) {
             dialect.getRowStatements().guardReplicatedValues(schema.getTables());
         }

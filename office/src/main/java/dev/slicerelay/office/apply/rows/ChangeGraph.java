@@ -69,12 +69,25 @@ final class ChangeGraph {
         return Arrays.stream(order).map(node -> ids[node]);
     }
 
-    /** Returns the ids of each component that has a cycle. */
+    /** Returns the ids that {@code id}, which must be in the graph, waits for directly. */
+    IntStream streamBlockerIds(int id) {
+        int node = Arrays.binarySearch(ids, id);
+        return Arrays.stream(edgeTargets, edgeStarts[node], edgeStarts[node + 1])
+                .map(target -> ids[target]);
+    }
+
+    /** Returns the ids of each component that has a cycle of several changes. */
     List<int[]> listCycles() {
+        return listCycles(false);
+    }
+
+    /** Returns the ids of each component that has a cycle, after those that it waits for. A loop is an edge from a change to itself. */
+    List<int[]> listCycles(boolean includesLoops) {
         List<int[]> cycles = new ArrayList<>();
         for (int start = 0, end; start < order.length; start = end) {
             end = componentEnds.nextSetBit(start) + 1;
-            if (end - start > 1) {
+            int firstId = ids[order[start]];
+            if (end - start > 1 || (includesLoops && streamBlockerIds(firstId).anyMatch(id -> id == firstId))) {
                 cycles.add(
                         Arrays.stream(order, start, end).map(node -> ids[node]).toArray());
             }

@@ -3,11 +3,13 @@ package dev.slicerelay.office.apply.rows;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.Dialect.ErrorClass;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.dialect.RowStatements.TableWrite;
 import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
@@ -19,10 +21,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +39,8 @@ public final class ChangeWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ChangeWriter.class);
     private static final int MAX_STORED_BYTES = 256 * 1024;
     private static final int MAX_PROBED_ROW_COUNT = 256;
+    /** Foreign key and restrict violations. */
+    private static final Set<String> CHILD_ERROR_STATES = Set.of("23503", "23001");
 
     private final Dialect dialect;
     private final RowStatements statements;
@@ -205,8 +213,12 @@ public final class ChangeWriter {
     }
 
     private void markRefused(Change change, SQLException error) {
-        change.pendingCause = PendingCause.forRefusal(
-                dialect.describeError(error), dialect.classifyError(error) == ErrorClass.REFUSAL);
+        String message = dialect.describeError(error);
+        boolean definite = dialect.classifyError(error) == ErrorClass.REFUSAL;
+        boolean hasChild = message.startsWith(RowStatements.ACTION_MESSAGE)
+                || (change.isDelete() && CHILD_ERROR_STATES.contains(String.valueOf(error.getSQLState())));
+        change.pendingCause =
+                hasChild ? PendingCause.forUnknownChild(message, definite) : PendingCause.forRefusal(message, definite);
     }
 
     /** Runs {@code action} on ever smaller parts of {@code changes}, until each has succeeded or was refused alone. */
@@ -266,10 +278,41 @@ public final class ChangeWriter {
             if (count < rows.size()) {
                 throw RejectedWriteException.forIgnoredChange();
             }
-            countRows(write.operation(), rows.size());
         }
+        completeWrites(table, changes, writes);
+    }
+
+    /** Writes {@code changes}, which may belong to any tables of {@code schema}, as {@link RowStatements#writeTogether} does. */
+    void writeTogether(BoundSchema schema, List<Change> changes) throws SQLException {
+        Map<Integer, List<Change>> changesByTable = changes.stream()
+                .collect(Collectors.groupingBy(change -> change.table, TreeMap::new, Collectors.toList()));
+        List<TableWrite> writes = new ArrayList<>();
+        for (List<Change> group : changesByTable.values()) {
+            BoundTable table = schema.getTable(group.getFirst().table);
+            caseFoldedSearch.invalidateTable(table);
+            for (Write write : groupWrites(table, group)) {
+                if (write.operation() == Operation.DELETE) {
+                    localValues.saveRows(table, write.createBatch(table));
+                }
+                writes.add(new TableWrite(table, write.operation(), write.columns(), write.createBatch(table)));
+            }
+        }
+        // Deletes and updates free unique values.
+        writes.sort(Comparator.comparing(TableWrite::operation).reversed());
+        if (statements.writeTogether(writes)
+                < writes.stream().mapToInt(write -> write.rows().size()).sum()) {
+            throw RejectedWriteException.forIgnoredChange();
+        }
+        for (List<Change> group : changesByTable.values()) {
+            BoundTable table = schema.getTable(group.getFirst().table);
+            completeWrites(table, group, groupWrites(table, group));
+        }
+    }
+
+    private void completeWrites(BoundTable table, List<Change> changes, List<Write> writes) throws SQLException {
         checkWrites(table, changes);
         for (Write write : writes) {
+            countRows(write.operation(), write.changes().size());
             if (write.operation() == Operation.INSERT) {
                 restoreLocalValues(
                         table,

@@ -28,7 +28,8 @@ import java.util.stream.LongStream;
  * after one or two attempts, and the last attempt leaves no orphan.
  *
  * <p>Unique checks cannot be deferred. So an update follows the one that releases its value, which resolves a chain. The rows of a
- * cycle first get {@link TemporaryValues}, or else are replaced in one statement.
+ * cycle first get {@link TemporaryValues}, or else are replaced in one statement. {@link ReferenceCycles} handles the foreign keys
+ * that cannot be deferred.
  */
 final class GroupResolver {
     /** A chain that {@link UniqueValues} does not predict loses one row per attempt while its rows are displaced. */
@@ -129,9 +130,11 @@ final class GroupResolver {
         failedIds.clear();
         displacedIds.clear();
         writeRemaining();
+        writeReferenceCycles();
         if (!failedIds.isEmpty()) {
             displaceConflictingRows();
             writeWhileProgressing();
+            writeReferenceCycles();
         }
         if (!failedIds.isEmpty() && replaceCycles()) {
             writeWhileProgressing();
@@ -160,6 +163,19 @@ final class GroupResolver {
 
     private BitSet getUpdateIds(BoundTable table) {
         return updateIdsByTable.computeIfAbsent(table, _ -> new BitSet());
+    }
+
+    private void writeReferenceCycles() throws SQLException {
+        while (!failedIds.isEmpty()) {
+            BitSet ids =
+                    new ReferenceCycles(dialect.getRowStatements(), schema, pending, writer, failedIds).writeCycles();
+            if (ids.isEmpty()) {
+                return;
+            }
+            writtenIds.or(ids);
+            failedIds.andNot(ids);
+            writeWhileProgressing();
+        }
     }
 
     private void writeWhileProgressing() throws SQLException {

@@ -32,6 +32,11 @@ record PendingCause(State state, String reason, String blocker, boolean definite
         return new PendingCause(State.RETAINED, "referenced by " + child, child, definite);
     }
 
+    /** The database has refused the write for a child that no lookup has found. */
+    static PendingCause forUnknownChild(String message, boolean definite) {
+        return new PendingCause(State.RETAINED, forRefusal(message, definite).reason(), "", definite);
+    }
+
     static PendingCause forUniqueValue(String owner) {
         return new PendingCause(
                 State.PARKED, "UNIQUE constraint failed: " + owner + " still has the value", owner, false);

@@ -157,6 +157,21 @@ public final class PendingChanges implements AutoCloseable {
                 Phase.ACTIVE.ordinal());
     }
 
+    /** Returns the ids of the active inserts and updates whose images have the referenced {@code value}. */
+    List<Integer> listActiveProviders(byte[] value) throws SQLException {
+        return getSession()
+                .queryList(
+                        "SELECT id FROM provision CROSS JOIN change ON id = change_id WHERE value = ? AND +phase = ?",
+                        result -> result.getInt(1),
+                        value,
+                        Phase.ACTIVE.ordinal());
+    }
+
+    @Nullable
+    Change findActiveChange(String label) throws SQLException {
+        return mayInvolveRow(label) ? findFirst("WHERE label = ? AND +phase = ?", label, Phase.ACTIVE.ordinal()) : null;
+    }
+
     Change getChange(int id) throws SQLException {
         return requireNonNull(findFirst("WHERE id = ?", id));
     }
@@ -313,6 +328,11 @@ public final class PendingChanges implements AutoCloseable {
 
     BitSet listIndefiniteIds(State state) throws SQLException {
         return readIds("state = '" + state + "' AND NOT definite");
+    }
+
+    /** Returns the ids of the rows that their own reference retains. */
+    BitSet listSelfBlockedIds() throws SQLException {
+        return readIds("state = 'RETAINED' AND blocker = label");
     }
 
     private BitSet readIds(String condition) throws SQLException {

@@ -9,6 +9,7 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
 import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.Referrer;
 import dev.slicerelay.office.apply.catalog.Labels;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.Reference;
@@ -131,7 +132,7 @@ final class ReferenceChecker {
 
     /** Retains each row whose delete or update removes values that a row in the office database references. */
     void checkChildren(BoundTable table, List<Change> changes, Timing timing) throws SQLException {
-        // Local foreign keys come last in the list. They are checked first, because their result is definite.
+        // The keys of local tables come last in the list. They are checked first, because their result is definite.
         for (ChildLink link : table.getChildLinks().reversed()) {
             // Such a child only sends the change to a group, in which GroupDependencies decides.
             if (link.allowsOrphans() && timing != Timing.BEFORE_SINGLE_WRITE) {
@@ -177,7 +178,8 @@ final class ReferenceChecker {
                 Change change = releasing.get(index);
                 if (!succeeded.get(index)) {
                     change.pendingCause = PendingCause.forChild(
-                            link.labelMapper().mapRow(result), link.reference() == null && !isDeferred(link, change));
+                            link.labelMapper().mapRow(result),
+                            link.referrer() == Referrer.LOCAL_TABLE && !isDeferred(link, change));
                 }
             });
         }
@@ -210,7 +212,7 @@ final class ReferenceChecker {
         }
     }
 
-    private static boolean isDeferred(ChildLink link, Change change) {
+    static boolean isDeferred(ChildLink link, Change change) {
         return change.isDelete() ? link.defersDelete() : link.defersUpdate();
     }
 

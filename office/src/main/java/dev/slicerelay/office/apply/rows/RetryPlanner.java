@@ -61,6 +61,7 @@ public final class RetryPlanner {
         ChangeGraph graph = new ChangeGraph(edges.build());
         List<int[]> groups = new ArrayList<>();
         BitSet group = graph.findWaiters(id -> !pendingIds.get(id));
+        group.or(pending.listSelfBlockedIds());
         int groupSize = group.cardinality();
         for (int[] cycle : graph.listCycles()) {
             if (groupSize >= PendingChanges.RETRY_BATCH_ROWS) {

@@ -4,22 +4,28 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
 import dev.slicerelay.office.apply.catalog.Lookup;
 import dev.slicerelay.office.apply.catalog.RowBatch;
 import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
 import dev.slicerelay.office.apply.sqlite.TableStatements.Template;
 import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -40,6 +46,7 @@ final class SqliteRowStatements implements RowStatements {
     private final SqliteValueCodec codec;
     private final NumericBlobMonitor blobs;
     private final SqliteTriggerGuard guard;
+    private final SqliteActionGuard actionGuard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private boolean alwaysAborting;
     private boolean hasGuards;
@@ -55,6 +62,7 @@ final class SqliteRowStatements implements RowStatements {
         this.codec = codec;
         blobs = new NumericBlobMonitor(session);
         guard = new SqliteTriggerGuard(session);
+        actionGuard = new SqliteActionGuard(session);
     }
 
     /** Makes every write override the conflict clauses of the tables that its triggers write to. */
@@ -87,6 +95,11 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public void guardActions(BoundSchema schema) throws SQLException {
+        actionGuard.createGuards(schema);
+    }
+
+    @Override
     public void runGuarded(List<BoundTable> tables, SqlSession.SqlAction action) throws SQLException {
         guard.createGuards(tables);
         guard.beginStatement(-1);
@@ -109,6 +122,7 @@ final class SqliteRowStatements implements RowStatements {
 
     /** Must precede the commit. */
     void dropGuards() throws SQLException {
+        actionGuard.dropGuards();
         guard.dropGuards();
     }
 
@@ -148,6 +162,72 @@ final class SqliteRowStatements implements RowStatements {
             hasNull |= keys.getRow(index).isNull(0);
         }
         return executeRows(table, getStatements(table).getDelete(), keys, !hasNull);
+    }
+
+    @Override
+    public int writeTogether(List<TableWrite> writes) throws SQLException {
+        for (LocalCatalog.LocalForeignKey key : actionGuard.getActionKeys()) {
+            if (writes.stream().anyMatch(write -> writesTable(write, key.parent()))) {
+                for (TableWrite write : writes) {
+                    if (writesTable(write, key.child())) {
+                        detachRows(write, key);
+                    }
+                }
+            }
+        }
+        int rowCount = 0;
+        for (TableWrite write : writes) {
+            rowCount += switch (write.operation()) {
+                case DELETE -> deleteRows(write.table(), write.rows());
+                case UPDATE -> updateRows(write.table(), write.columns(), write.rows());
+                case INSERT -> insertRows(write.table(), write.rows());
+            };
+        }
+        return rowCount;
+    }
+
+    private static boolean writesTable(TableWrite write, TableName name) {
+        LocalTable table = write.table().getLocal();
+        return write.operation() != Operation.INSERT
+                && table.nameOrder().compare(table.name().name(), name.name()) == 0;
+    }
+
+    /** An action cannot be deferred. So a referencing value that {@code write} removes first gets one that references no row. */
+    private void detachRows(TableWrite write, LocalCatalog.LocalForeignKey key) throws SQLException {
+        BoundTable table = write.table();
+        boolean isDelete = write.operation() == Operation.DELETE;
+        LocalColumn column = key.childColumns().stream()
+                .filter(name -> {
+                    int index = table.findColumns(List.of(name)).getFirst();
+                    return !table.getTable().keyColumns().contains(index)
+                            && (isDelete || write.columns().contains(index));
+                })
+                .map(table.getLocal()::getColumn)
+                .filter(candidate -> !candidate.generated())
+                .min(Comparator.comparing(LocalColumn::notNull))
+                .orElse(null);
+        if (column == null) {
+            return;
+        }
+        List<Lookup.Match> matches = isDelete
+                ? table.getRowLookup().matches()
+                : table.matchColumns(table.getTable().keyColumns());
+        String sql = dialect.getLocalValueSyntax().formatUpdatePrefix(table.getLocal()) + " SET "
+                + SqlText.quoteName(column.name()) + (column.notNull() ? " = random()" : " = NULL")
+                + formatCondition(matches) + " AND " + SqlText.quoteName(column.name()) + " IS NOT NULL"
+                + (writesTable(write, key.parent())
+                        ? " AND (" + SqlText.quoteNames(key.childColumns()) + ") IS NOT ("
+                                + SqlText.quoteNames(key.parentColumns()) + ")"
+                        : "");
+        long mark = dialect.getTransactions().markRowChanges();
+        runWithoutChecks(() -> requireNoAction(table, mark, executeEach(sql, table.getIndex(), matches, write.rows())));
+    }
+
+    /** Without triggers, only an action can have changed more than {@code rowCount} rows since {@code mark}. */
+    private void requireNoAction(BoundTable table, long mark, int rowCount) throws SQLException {
+        if (!table.getLocal().hasTriggers() && dialect.getTransactions().markRowChanges() - mark > rowCount) {
+            throw new RejectedWriteException(ACTION_MESSAGE);
+        }
     }
 
     /** Without triggers, an insert that violates a constraint has no effect, so the rows can share one savepoint. */
@@ -238,7 +318,7 @@ final class SqliteRowStatements implements RowStatements {
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
         queryEach(
                 "SELECT " + lookup.outputs() + " FROM " + lookup.from() + formatCondition(lookup.matches())
-                        + " LIMIT 1",
+                        + (lookup.findsAll() ? "" : " LIMIT 1"),
                 lookup.matches(),
                 rows,
                 consumer);
@@ -254,7 +334,7 @@ final class SqliteRowStatements implements RowStatements {
         for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
             bindMatches(statement, matches, rows.getRow(rowIndex));
             try (ResultSet result = statement.executeQuery()) {
-                if (result.next()) {
+                while (result.next()) {
                     consumer.accept(rowIndex, result);
                 }
             }
@@ -305,11 +385,14 @@ final class SqliteRowStatements implements RowStatements {
         if (table.getLocal().hasTriggers()) {
             return executeGuarded(table, template, rows);
         }
+        long mark = dialect.getTransactions().markRowChanges();
         int groupRowCount = template.groupRowCount;
         int groupsEnd = allowsGroups && groupRowCount > 1 ? rows.size() - rows.size() % groupRowCount : 0;
         int count =
                 groupsEnd == 0 ? 0 : executeRange(prepareGroup(template), template, rows, 0, groupsEnd, groupRowCount);
-        return count + executeRange(session.prepareStatement(template.sql), template, rows, groupsEnd, rows.size(), 1);
+        count += executeRange(session.prepareStatement(template.sql), template, rows, groupsEnd, rows.size(), 1);
+        requireNoAction(table, mark, count);
+        return count;
     }
 
     private PreparedStatement prepareGroup(Template template) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import java.sql.SQLException;
@@ -44,6 +45,22 @@ class KeyCollationTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT * FROM tag, item")).containsExactly("Ab|1|1|Ab");
         assertThat(office.listExceptions()).containsExactly("PARKED tag|AB");
+    }
+
+    @Test
+    void parksAnEqualKeyAfterTheCollationOfACreatedTableChanges() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES);
+        office.setSchema(TestSchemas.parseSchema("tag: id text; size bigint"));
+        office.deliverChanges("+tag|a|1");
+        office.executeSql(
+                "CREATE COLLATION nocase (provider = icu, locale = '@colStrength=secondary', deterministic = false)",
+                "ALTER TABLE tag ALTER id TYPE text COLLATE nocase");
+
+        office.deliverChanges("+tag|A|2");
+        assertThat(office.listExceptions()).containsExactly("PARKED tag|A");
+        office.deliverChanges("-tag|A");
+
+        assertThat(office.queryRows("SELECT * FROM tag")).containsExactly("a|1");
     }
 
     private void createTables(String sqliteOptions) throws SQLException {

@@ -1,19 +1,37 @@
--- A version that changes when a foreign key, primary key or deferrable constraint is added, altered or dropped, a rule,
--- a trigger or an inheritance child is added or dropped, or a replicated table is rewritten or its columns or unique indexes change; and
--- whether any constraint is deferred only on request.
-SELECT coalesce(sum(hashoidextended(oid, xmin::text::bigint) >> 16), 0)
-        + (SELECT coalesce(sum(coalesce(pg_relation_filenode(tgrelid)::bigint, 0)
-                + (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = own.tgrelid AND attnum > 0)
-                + (SELECT coalesce(sum(indexrelid::bigint), 0) FROM pg_index
-                    WHERE indrelid = own.tgrelid AND indisunique AND indisvalid AND NOT indisprimary
-                        AND (SELECT NOT starts_with(relname, '_slicerelay_') FROM pg_class WHERE oid = indexrelid))
-                + (SELECT sum(oid::bigint) FROM pg_trigger WHERE tgrelid = own.tgrelid AND NOT tgisinternal
-                    AND tgname !~ '^.?_slicerelay_(guard|truncate)$')), 0)
-            FROM pg_trigger own WHERE tgname = '_slicerelay_notify')
-        + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1')
-        + (SELECT coalesce(sum(inhrelid::bigint), 0) FROM pg_inherits
-            WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = inhparent AND tgname = '_slicerelay_notify' OFFSET 0)),
-    bool_or(condeferrable AND NOT condeferred)
-FROM pg_constraint
-WHERE oid >= 16384 AND (contype IN ('f', 'p') OR condeferrable)
-    AND connamespace <> ALL (ARRAY(SELECT oid FROM pg_namespace WHERE oid >= 16384 AND pg_is_other_temp_schema(oid)))
+-- A version that changes with the columns, unique indexes, constraints, triggers, rules, partitions and inheritance children of the
+-- replicated tables, and with the name, columns and readability of each table at the other end of their foreign keys; and whether any
+-- constraint is deferred only on request. Parameters: the namespaces and names of the tables that may still lack _slicerelay_notify.
+WITH RECURSIVE replicated(id) AS (
+    SELECT tgrelid FROM pg_trigger WHERE tgname = '_slicerelay_notify'
+    UNION
+    SELECT (SELECT oid FROM pg_class WHERE relname = input.name::name
+        AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = input.namespace::name))
+    FROM unnest(?::text[], ?::text[]) input (namespace, name)
+), tree(id) AS (
+    SELECT id FROM replicated WHERE id IS NOT NULL
+    UNION
+    SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id
+)
+SELECT (SELECT coalesce(sum(coalesce(pg_relation_filenode(id)::bigint, 0)
+            + (SELECT coalesce(sum(xmin::text::bigint), 0) FROM pg_attribute WHERE attrelid = id AND attnum > 0)
+            + (SELECT coalesce(sum(indexrelid::bigint), 0) FROM pg_index
+                WHERE indrelid = id AND indisunique AND indisvalid AND NOT indisprimary
+                    AND (SELECT NOT starts_with(relname, '_slicerelay_') FROM pg_class WHERE oid = indexrelid))), 0)
+        FROM replicated)
+    + (SELECT coalesce(sum(id::bigint
+            + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_trigger WHERE tgrelid = id AND NOT tgisinternal
+                AND tgname !~ '^.?_slicerelay_(guard|truncate|delete|update)$')
+            + (SELECT coalesce(sum(oid::bigint), 0) FROM pg_rewrite WHERE ev_class = id)), 0)
+        FROM tree)
+    + (SELECT coalesce(sum((hashoidextended(oid, xmin::text::bigint) >> 16)
+            + CASE WHEN contype = 'f' AND conparentid = 0 AND NOT starts_with(conname, '_slicerelay_') THEN (
+                SELECT coalesce(sum(hashtextextended(
+                    concat(t.oid::regclass, has_schema_privilege(t.relnamespace, 'USAGE'), has_table_privilege(t.oid, 'SELECT'),
+                        has_table_privilege(t.oid, 'TRIGGER'), row_security_active(t.oid), current_setting('track_counts'),
+                        (SELECT sum(xmin::text::bigint) FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0)),
+                    t.oid::bigint) >> 16), 0)
+                FROM pg_class t WHERE t.oid IN (conrelid, confrelid)) ELSE 0 END), 0)
+        FROM pg_constraint
+        WHERE oid >= 16384 AND (contype IN ('f', 'p') OR condeferrable) AND (conrelid IN (TABLE tree) OR confrelid IN (TABLE tree))),
+    EXISTS (SELECT FROM pg_constraint
+        WHERE oid >= 16384 AND condeferrable AND NOT condeferred AND NOT pg_is_other_temp_schema(connamespace))

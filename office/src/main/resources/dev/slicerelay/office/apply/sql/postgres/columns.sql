@@ -14,7 +14,8 @@ SELECT n.nspname, t.relname, a.attname, format_type(a.atttypid, a.atttypmod), fo
        coalesce((SELECT min(operator) FROM equality WHERE type_id = a.atttypid), '='),
        CASE WHEN a.attidentity = 'a' THEN (
            SELECT objid::regclass::text FROM pg_depend
-           WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = t.oid AND refobjsubid = a.attnum AND deptype = 'i') END
+           WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = t.oid AND refobjsubid = a.attnum AND deptype = 'i') END,
+       a.attcollation IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
 FROM pg_class t
 JOIN pg_namespace n ON n.oid = t.relnamespace
 JOIN pg_attribute a ON a.attrelid = t.oid AND a.attnum > 0 AND NOT a.attisdropped

@@ -4,6 +4,8 @@ SELECT '', t.name, c.name, c.type, c.type, c."notnull", c.hidden > 0,
                 OR c.dflt_value = quote(replace(substr(c.dflt_value, 2, length(c.dflt_value) - 2), '''''', ''''))
                 OR upper(c.dflt_value) = quote(unhex(c.dflt_value, 'xX'''))
             THEN c.dflt_value END,
-       '=', NULL
+       '=', NULL,
+       c.pk > 0 AND EXISTS (SELECT 1 FROM pragma_index_list(t.name) i, pragma_index_xinfo(i.name) x
+           WHERE i.origin = 'pk' AND x.cid = c.cid AND upper(x.coll) <> 'BINARY')
 FROM sqlite_schema t, pragma_table_xinfo(t.name) c
 WHERE t.type = 'table' AND t.rootpage > 0

@@ -1,0 +1,168 @@
+package dev.slicerelay.office.apply.rows;
+
+import dev.slicerelay.model.ExceptionEntry.State;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.BoundTable.ChildLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.ParentLink;
+import dev.slicerelay.office.apply.catalog.BoundTable.Referrer;
+import dev.slicerelay.office.apply.catalog.Reference;
+import dev.slicerelay.office.apply.dialect.RowStatements;
+import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the failed changes of a group that wait only for each other, under foreign keys that cannot be deferred: a row that
+ * references itself, rows that leave together, or a referenced value that changes with its children. One instance makes one pass.
+ */
+final class ReferenceCycles {
+    private static final int MAX_PART_CYCLE_COUNT = 4096;
+
+    private final RowStatements statements;
+    private final BoundSchema schema;
+    private final PendingChanges pending;
+    private final ChangeWriter writer;
+    private final BitSet failedIds;
+    private final LongStream.Builder edges = LongStream.builder();
+    private final UniqueValues uniqueValues = new UniqueValues();
+    /** The changes that wait for another one because of a foreign key. */
+    private final BitSet referenceIds = new BitSet();
+    /** The changes whose rows have a child that stays. */
+    private final BitSet retainedIds = new BitSet();
+
+    private final BitSet writtenIds = new BitSet();
+
+    /** {@code failedIds} are the active changes that have failed alone. */
+    ReferenceCycles(
+            RowStatements statements,
+            BoundSchema schema,
+            PendingChanges pending,
+            ChangeWriter writer,
+            BitSet failedIds) {
+        this.statements = statements;
+        this.schema = schema;
+        this.pending = pending;
+        this.writer = writer;
+        this.failedIds = failedIds;
+    }
+
+    /** Returns the ids of the changes that it has written. The others keep their causes. */
+    BitSet writeCycles() throws SQLException {
+        pending.forEachActive(failedIds.stream(), changes -> {
+            for (int table :
+                    changes.stream().mapToInt(change -> change.table).distinct().toArray()) {
+                addEdges(schema.getTable(table), Change.selectMatching(changes, change -> change.table == table));
+            }
+        });
+        ChangeGraph graph = new ChangeGraph(LongStream.concat(edges.build(), uniqueValues.streamEdges()));
+        BitSet waitingIds = graph.findWaiters(retainedIds::get);
+        List<int[]> cycles = graph.listCycles(true).stream()
+                .filter(cycle ->
+                        !waitingIds.get(cycle[0]) && Arrays.stream(cycle).anyMatch(referenceIds::get))
+                .toList();
+        for (int start = 0; start < cycles.size(); start += MAX_PART_CYCLE_COUNT) {
+            writer.isolateRefusals(
+                    cycles.subList(start, Math.min(start + MAX_PART_CYCLE_COUNT, cycles.size())),
+                    part -> writePart(graph, part),
+                    (_, _) -> {});
+        }
+        return writtenIds;
+    }
+
+    private void writePart(ChangeGraph graph, List<int[]> cycles) throws SQLException {
+        int[] ids = cycles.stream().flatMapToInt(Arrays::stream).sorted().toArray();
+        if (!Arrays.stream(ids)
+                .flatMap(graph::streamBlockerIds)
+                .allMatch(id -> writtenIds.get(id) || Arrays.binarySearch(ids, id) >= 0)) {
+            throw new RejectedWriteException("a change outside the cycle must be written first");
+        }
+        List<Change> changes = new ArrayList<>();
+        pending.forEachActive(Arrays.stream(ids), changes::addAll);
+        writer.writeTogether(schema, changes);
+        Arrays.stream(ids).forEach(writtenIds::set);
+    }
+
+    private void addEdges(BoundTable table, List<Change> changes) throws SQLException {
+        for (Change change : changes) {
+            uniqueValues.addChange(table, change);
+            for (ParentLink link : change.isDelete() ? List.<ParentLink>of() : table.getParentLinks()) {
+                Reference reference = link.reference();
+                if (reference != null) {
+                    addProviderEdges(change, reference.encodeChild(change.getImage()));
+                }
+            }
+        }
+        // An update that the database has refused has passed the lookups of its children.
+        List<Change> retained = Change.selectMatching(
+                changes, change -> change.getPendingCause().state() == State.RETAINED);
+        for (ChildLink link : table.getChildLinks().reversed()) {
+            addChildEdges(table, link, retained);
+        }
+    }
+
+    /** Makes {@code change} wait for the failed changes that write the referenced {@code value}. Returns whether there is one. */
+    private boolean addProviderEdges(Change change, byte @Nullable [] value) throws SQLException {
+        boolean hasProvider = false;
+        for (int id : value == null ? List.<Integer>of() : pending.listActiveProviders(value)) {
+            if (failedIds.get(id)) {
+                addEdge(change, id);
+                hasProvider = true;
+            }
+        }
+        return hasProvider;
+    }
+
+    private void addChildEdges(BoundTable table, ChildLink link, List<Change> changes) throws SQLException {
+        List<Change> releasing = Change.selectMatching(
+                changes,
+                change -> !retainedIds.get(change.id)
+                        && !link.allowsOrphans()
+                        && !ReferenceChecker.isDeferred(link, change)
+                        && ReferenceChecker.releasesValues(table, link, change));
+        BitSet succeeded = new BitSet();
+        Reference reference = link.reference();
+        for (int index = 0; reference != null && index < releasing.size(); index++) {
+            // Children that stay can get the row that takes over the referenced values, unless the key has an action.
+            Change change = releasing.get(index);
+            succeeded.set(index, addProviderEdges(change, reference.encodeParent(change.getStoredImage())));
+        }
+        List<Change> retained = new ArrayList<>();
+        statements.findMatches(
+                link.referrer() == Referrer.LOCAL_TABLE
+                        ? link.lookup()
+                        : link.lookup().withAllRows(),
+                table.createBatch(releasing, Change::getStoredImage),
+                (index, result) -> {
+                    Change change = releasing.get(index);
+                    if (retainedIds.get(change.id)) {
+                        return;
+                    }
+                    String label = link.labelMapper().mapRow(result);
+                    Change child = link.referrer() == Referrer.LOCAL_TABLE ? null : pending.findActiveChange(label);
+                    if (child != null
+                            && failedIds.get(child.id)
+                            && (child.isDelete() || link.referrer() == Referrer.REPLICATED_COLUMNS)) {
+                        addEdge(change, child.id);
+                    } else if (!succeeded.get(index)) {
+                        retainedIds.set(change.id);
+                        change.pendingCause = PendingCause.forChild(label, false);
+                        retained.add(change);
+                    }
+                });
+        for (Change change : retained) {
+            pending.putChange(change, Phase.ACTIVE);
+        }
+    }
+
+    private void addEdge(Change waiter, int blockerId) {
+        referenceIds.set(waiter.id);
+        edges.add(ChangeGraph.encodeEdge(waiter.id, blockerId));
+    }
+}
