@@ -53,7 +53,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final SessionTable sessions;
     private final RelayTable relayTable;
 
-    private record RefusedRemoval(long horizon, String description) {}
+    private record RefusedRemoval(Position position, long targetHorizon, String description) {}
 
     private record SourcePoll(SourceClock clock, long awaitedHorizon, long relayLagMillis) {}
 
@@ -92,8 +92,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     }
 
     @Override
-    public void onRemovalRefused(String officeId, Position position, String removal) {
-        refusedRemovals.put(officeId, new RefusedRemoval(position.horizon(), removal));
+    public void onRemovalRefused(String officeId, Position position, Position target, String removal) {
+        refusedRemovals.put(officeId, new RefusedRemoval(position, target.horizon(), removal));
         wakeup.release();
     }
 
@@ -194,7 +194,8 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private void storePauses(Connection connection) throws SQLException {
         for (String officeId : List.copyOf(refusedRemovals.keySet())) {
             RefusedRemoval removal = requireNonNull(refusedRemovals.remove(officeId));
-            PauseStore.pauseForRemoval(connection, officeId, removal.horizon(), removal.description());
+            PauseStore.pauseForRemoval(
+                    connection, officeId, removal.position(), removal.targetHorizon(), removal.description());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.capture;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.slicerelay.model.Position;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +33,19 @@ public record DeliveryPolicy(
     /**
      * One office's pause.
      *
-     * @param exemptHorizon the office's position when a removal last paused it. A delivery from there is not limited again.
+     * @param exemptEpoch the epoch of {@code exemptHorizon}, or 0 if source schema 4 stored the pause
+     * @param exemptHorizon the office's position when a removal last paused it. A delivery from there is limited only
+     *     in what it removes after {@code resumeHorizon}.
+     * @param resumeHorizon the first horizon after the {@code resume} that permitted that removal
      * @param removal describes the removal that caused the pause, or is empty
      */
-    public record OfficePause(boolean paused, long exemptHorizon, String removal) {
+    public record OfficePause(
+            boolean paused, long exemptEpoch, long exemptHorizon, long resumeHorizon, String removal) {
+        /** A restored source issues a horizon's number again, under another epoch. */
+        public boolean isExempt(Position position) {
+            return exemptHorizon == position.horizon() && (exemptEpoch == 0 || exemptEpoch == position.epoch());
+        }
+
         /** Returns the cause of the pause and how to end it, or an empty string if there is none. */
         public String describePause() {
             if (!paused) {
@@ -63,6 +73,6 @@ public record DeliveryPolicy(
 
     public OfficePause getPause(String officeId) {
         OfficePause pause = offices.get(officeId);
-        return pause == null ? new OfficePause(allPaused, NO_HORIZON, "") : pause;
+        return pause == null ? new OfficePause(allPaused, 0, NO_HORIZON, 0, "") : pause;
     }
 }

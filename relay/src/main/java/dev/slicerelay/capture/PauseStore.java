@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
+import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.RemovalLimit;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -33,7 +34,8 @@ public final class PauseStore {
                 Sql.getResource(PauseStore.class, "read-delivery-policy.sql"),
                 row -> new PolicyRow(
                         row.getString(1),
-                        new OfficePause(row.getBoolean(2), row.getLong(3), row.getString(4)),
+                        new OfficePause(
+                                row.getBoolean(2), row.getLong(7), row.getLong(3), row.getLong(6), row.getString(4)),
                         row.getString(5)));
         return new DeliveryPolicy(
                 rows.getFirst().pause().paused(),
@@ -55,10 +57,18 @@ public final class PauseStore {
         }
     }
 
-    /** Pauses an office at {@code horizon} because of {@code removal}, unless that has happened before. */
-    public static void pauseForRemoval(Connection connection, String officeId, long horizon, String removal)
+    /** Pauses an office at {@code position} because of {@code removal} up to {@code targetHorizon}, unless that has happened before. */
+    public static void pauseForRemoval(
+            Connection connection, String officeId, Position position, long targetHorizon, String removal)
             throws SQLException {
-        changePolicy(connection, "pause-for-removal.sql", officeId, horizon, removal);
+        changePolicy(
+                connection,
+                "pause-for-removal.sql",
+                officeId,
+                position.epoch(),
+                position.horizon(),
+                removal,
+                targetHorizon);
     }
 
     /** The statements form one transaction, and the first one serializes the callers. */

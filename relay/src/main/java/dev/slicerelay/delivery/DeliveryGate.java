@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Applies the relay's {@link DeliveryPolicy} to one session. */
@@ -30,7 +31,12 @@ final class DeliveryGate {
     private volatile Position checkedTarget = Position.NONE;
 
     /** The net number of rows that a transfer removes from a table with a limit. {@code table} is -1 for a removed table. */
-    private record Removal(int table, String tableName, long rowCount, double maxPercent) {}
+    private record Removal(int table, String tableName, long rowCount, double maxPercent) {
+        /** Returns how many rows must remain after a removal of {@code removedCount}. */
+        long computeMinRemainingCount(long removedCount) {
+            return (long) Math.ceil(removedCount * (100 - maxPercent) / maxPercent);
+        }
+    }
 
     DeliveryGate(String officeId, Supplier<PolicyState> policyState, SessionObserver observer, boolean limitsRemovals) {
         this.officeId = officeId;
@@ -49,9 +55,9 @@ final class DeliveryGate {
         return policyState.get().getResumeHorizon(officeId);
     }
 
-    /** Returns whether a removal has paused the office at {@code position} before, so that no limit applies from there. */
+    /** Returns whether a removal has paused the office at {@code position} before, so that a resume may have permitted it. */
     boolean isExempt(Position position) {
-        return policyState.get().policy().getPause(officeId).exemptHorizon() == position.horizon();
+        return policyState.get().policy().getPause(officeId).isExempt(position);
     }
 
     /**
@@ -60,8 +66,8 @@ final class DeliveryGate {
      */
     BitSet findTablesToCompare(SessionSchema schema, Position position) {
         BitSet tables = new BitSet();
-        if (schema.needsMigration()) {
-            tables.set(0, getLimits(position).keySet().stream().anyMatch(id -> findTable(schema.schema(), id) < 0));
+        if (schema.needsMigration() && !isExempt(position)) {
+            tables.set(0, getLimits().keySet().stream().anyMatch(id -> findTable(schema.schema(), id) < 0));
         }
         return tables;
     }
@@ -76,15 +82,15 @@ final class DeliveryGate {
     /** Pauses the office if {@code transfer} exceeds a limit. It counts the remaining rows, so a worker calls it. */
     void checkRemovals(Transfer transfer) {
         for (Removal removal : listRemovals(transfer)) {
-            long minRemainingCount =
-                    (long) Math.ceil(removal.rowCount() * (100 - removal.maxPercent()) / removal.maxPercent());
+            long minRemainingCount = removal.computeMinRemainingCount(removal.rowCount());
             long remainingCount =
                     removal.table() < 0 ? 0 : countRemainingRows(transfer, removal.table(), minRemainingCount);
-            if (remainingCount < minRemainingCount) {
+            if (remainingCount < minRemainingCount && !isPermitted(transfer, removal, remainingCount)) {
                 removalRefused = true;
                 observer.onRemovalRefused(
                         officeId,
                         transfer.getFrom(),
+                        transfer.getTarget(),
                         "a delivery would remove " + removal.rowCount() + " of " + (removal.rowCount() + remainingCount)
                                 + " rows from table " + removal.tableName()
                                 + ", which exceeds its max_removal_percent");
@@ -94,30 +100,55 @@ final class DeliveryGate {
         checkedTarget = transfer.getTarget();
     }
 
-    /** Counts the rows of {@code table} at the target of {@code transfer}. It may stop once it has reached {@code maxRowCount}. */
+    /** Returns whether a {@code resume} covers {@code removal}, because the part of it that followed the resume is within the limit. */
+    private boolean isPermitted(Transfer transfer, Removal removal, long remainingCount) {
+        if (!isExempt(transfer.getFrom())) {
+            return false;
+        }
+        long resumeHorizon = policyState.get().policy().getPause(officeId).resumeHorizon();
+        if (removal.table() < 0 || transfer.getTarget().horizon() <= resumeHorizon) {
+            return true;
+        }
+        return countRows(transfer, removal.table(), resumeHorizon, Long.MAX_VALUE).stream()
+                .anyMatch(resumedCount -> resumedCount <= remainingCount
+                        || remainingCount >= removal.computeMinRemainingCount(resumedCount - remainingCount));
+    }
+
+    /** Counts the rows of {@code table} at the target of {@code transfer}, or else at the head. */
     private long countRemainingRows(Transfer transfer, int table, long maxRowCount) {
+        return countRows(transfer, table, transfer.getTarget().horizon(), maxRowCount)
+                .orElseGet(() -> {
+                    try (SliceView head = transfer.getLedger().openView(officeId)) {
+                        return head.countRows(table, maxRowCount);
+                    }
+                });
+    }
+
+    /** Counts the slice's rows of {@code table} at {@code horizon}, if the ledger can. It may stop at {@code maxRowCount}. */
+    private OptionalLong countRows(Transfer transfer, int table, long horizon, long maxRowCount) {
         Ledger ledger = transfer.getLedger();
-        long horizon = transfer.getTarget().horizon();
         SliceView recent = ledger.findView(horizon, transfer.getSlot());
         try (SliceView view = recent == null ? ledger.openView(officeId) : recent) {
             if (recent != null) {
-                return view.countRows(table, maxRowCount);
+                return OptionalLong.of(view.countRows(table, maxRowCount));
             }
             BitSet otherTables = new BitSet();
             otherTables.set(0, view.getSchema().tables().size());
             otherTables.clear(table);
             GainCounter gains = new GainCounter();
-            boolean isLogged = ledger.writeCatchUp(view, horizon, otherTables, List.of(), gains);
-            return view.countRows(table, Long.MAX_VALUE) - (isLogged ? gains.netRowCount : 0);
+            return !ledger.findTablesToCompare(new Position(0, horizon, 0)).get(table)
+                            && ledger.writeCatchUp(view, horizon, otherTables, List.of(), gains)
+                    ? OptionalLong.of(view.countRows(table, Long.MAX_VALUE) - gains.netRowCount)
+                    : OptionalLong.empty();
         }
     }
 
-    private Map<Long, Double> getLimits(Position from) {
-        return limitsRemovals && !isExempt(from) ? policyState.get().policy().maxRemovalPercents() : Map.of();
+    private Map<Long, Double> getLimits() {
+        return limitsRemovals ? policyState.get().policy().maxRemovalPercents() : Map.of();
     }
 
     private List<Removal> listRemovals(Transfer transfer) {
-        Map<Long, Double> limits = getLimits(transfer.getFrom());
+        Map<Long, Double> limits = getLimits();
         if (limits.isEmpty()) {
             return List.of();
         }

@@ -12,8 +12,8 @@ public interface SessionObserver {
     /** Reports an acknowledged delivery. */
     void onDelivered(long rowCount, long byteCount, long lagMillis);
 
-    /** Requests the pause of an office at {@code position}, whose next delivery has the excessive {@code removal}. */
-    default void onRemovalRefused(String officeId, Position position, String removal) {}
+    /** Requests the pause of an office at {@code position}, whose delivery to {@code target} has the excessive {@code removal}. */
+    default void onRemovalRefused(String officeId, Position position, Position target, String removal) {}
 
     /** Reports the final status of a session, which may have been rejected for its history. */
     void onSessionClosed(SessionStatus status);

@@ -22,6 +22,8 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_pause (
     exempt_horizon bigint NOT NULL DEFAULT -1,
     removal text NOT NULL DEFAULT ''
 );
+ALTER TABLE slicerelay.office_pause ADD COLUMN IF NOT EXISTS exempt_epoch bigint NOT NULL DEFAULT 0,
+    ADD COLUMN IF NOT EXISTS resume_horizon bigint NOT NULL DEFAULT 0;
 
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE IF NOT EXISTS slicerelay.epoch (

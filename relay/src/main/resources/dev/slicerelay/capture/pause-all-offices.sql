@@ -1,2 +1,4 @@
 UPDATE slicerelay.installation SET all_paused = ?;
-UPDATE slicerelay.office_pause SET paused = NOT paused, removal = '' WHERE paused <> ?
+UPDATE slicerelay.office_pause AS stored SET paused = NOT paused, removal = '',
+    resume_horizon = CASE WHEN stored.removal = '' THEN stored.resume_horizon ELSE (SELECT max(number) + 1 FROM slicerelay.horizon) END
+WHERE paused <> ?

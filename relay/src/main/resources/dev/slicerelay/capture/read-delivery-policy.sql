@@ -1,3 +1,3 @@
-SELECT NULL AS office_id, all_paused, 0, '', bindings FROM slicerelay.installation
-UNION ALL SELECT office_id, paused, exempt_horizon, removal, NULL FROM slicerelay.office_pause
+SELECT NULL AS office_id, all_paused, 0, '', bindings, 0, 0 FROM slicerelay.installation
+UNION ALL SELECT office_id, paused, exempt_horizon, removal, NULL, resume_horizon, exempt_epoch FROM slicerelay.office_pause
 ORDER BY office_id NULLS FIRST

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** {@code max_removal_percent} on migrations, which remove rows that no delete names. */
+/** {@code max_removal_percent} on migrations, which remove rows that no delete names, and after a {@code resume}. */
 final class RemovalLimitTest {
     @RegisterExtension
     final ClusterFixture fixture = new ClusterFixture();
@@ -59,8 +59,34 @@ final class RemovalLimitTest {
         cluster.waitForOffices(List.of(office));
     }
 
+    @Test
+    void resumeDoesNotPermitALaterRemoval() {
+        fixture.commitSql("CREATE TABLE backup AS TABLE price; DELETE FROM price WHERE id > 6");
+        checkPause("price", 94, 100);
+        office.stop();
+        fixture.commitSql("INSERT INTO price SELECT * FROM backup WHERE id > 6");
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(cluster.startOffice("2", DatabaseKind.SQLITE)));
+        fixture.commitSql("DELETE FROM price WHERE id > 12");
+        office.start();
+        checkPause("price", 88, 100);
+
+        office.stop();
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        fixture.commitSql("DELETE FROM price WHERE id > 9");
+        office.start();
+        fixture.awaitExactSlices();
+    }
+
     private void checkRefusal(String sql, String table, int removedCount, int rowCount) {
         fixture.commitSql(sql);
+        checkPause(table, removedCount, rowCount);
+        cluster.runHelperCommand("resume", "--all").requireSuccess();
+        cluster.waitForOffices(List.of(office));
+        cluster.runHelperCommand("verify").requireSuccess();
+    }
+
+    private void checkPause(String table, int removedCount, int rowCount) {
         assertThat(cluster.runHelperCommand("wait", "--office", "1").exitStatus())
                 .as("exit status of wait for a paused office")
                 .isOne();
@@ -74,9 +100,6 @@ final class RemovalLimitTest {
                 .contains(removedCount + " of " + rowCount + " rows from table " + table);
         assertThat(office.getDatabase().queryLong("SELECT count(*) FROM " + table))
                 .isEqualTo(rowCount);
-        cluster.runHelperCommand("resume", "--all").requireSuccess();
-        cluster.waitForOffices(List.of(office));
-        cluster.runHelperCommand("verify").requireSuccess();
     }
 
     private JsonNode readPausedOffices() {
