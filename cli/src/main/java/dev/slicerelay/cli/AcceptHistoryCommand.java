@@ -32,7 +32,7 @@ final class AcceptHistoryCommand extends SourceCommand {
     @Option(
             names = "--dry-run",
             description =
-                    "Change nothing. List the rows that running offices hold and the source lacks, or has in another version.")
+                    "Change nothing. List the tables, columns and rows that running offices hold and the source lacks, or has in another version.")
     private boolean dryRun;
 
     @Option(

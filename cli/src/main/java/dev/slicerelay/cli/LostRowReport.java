@@ -8,9 +8,11 @@ import dev.slicerelay.admin.RelayOperations;
 import dev.slicerelay.source.Source;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The result of {@code accept-history --dry-run}. {@code skipped} has the offices that are not running. */
 record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
@@ -19,8 +21,10 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
 
     record LostRow(String table, String key, RelayOperations.DifferenceKind kind) {}
 
+    record LostColumn(String table, String column) {}
+
     /** {@code error} is empty if the office was compared. */
-    record OfficeRows(String office, List<LostRow> rows, String error) {}
+    record OfficeRows(String office, List<LostRow> rows, List<String> tables, List<LostColumn> columns, String error) {}
 
     /** Compares {@code officeIds} with the source or, if it is empty, every office that is in contact with a relay. */
     static LostRowReport readReport(Source source, List<String> officeIds) throws SQLException {
@@ -45,15 +49,24 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
 
     private static OfficeRows readOffice(RelayCommands relays, String officeId) {
         try {
-            List<LostRow> rows = relays.findLostRows(officeId).stream()
-                    .map(row -> new LostRow(row.table(), KeyText.formatKey(row.key()), row.kind()))
-                    .sorted(Comparator.comparing(LostRow::table)
-                            .thenComparingInt(row -> row.key().length())
-                            .thenComparing(LostRow::key))
-                    .toList();
-            return new OfficeRows(officeId, rows, "");
+            List<LostRow> rows = new ArrayList<>();
+            List<String> tables = new ArrayList<>();
+            List<LostColumn> columns = new ArrayList<>();
+            for (RelayOperations.Difference lost : relays.findLostRows(officeId)) {
+                switch (lost.kind()) {
+                    case EXTRA_TABLE -> tables.add(lost.table());
+                    case EXTRA_COLUMN ->
+                        columns.add(new LostColumn(lost.table(), lost.key().getFirst()));
+                    case MISSING, EXTRA, CHANGED ->
+                        rows.add(new LostRow(lost.table(), KeyText.formatKey(lost.key()), lost.kind()));
+                }
+            }
+            rows.sort(Comparator.comparing(LostRow::table)
+                    .thenComparingInt(row -> row.key().length())
+                    .thenComparing(LostRow::key));
+            return new OfficeRows(officeId, rows, tables, columns, "");
         } catch (IOException e) {
-            return new OfficeRows(officeId, List.of(), String.valueOf(e.getMessage()));
+            return new OfficeRows(officeId, List.of(), List.of(), List.of(), String.valueOf(e.getMessage()));
         }
     }
 
@@ -71,8 +84,14 @@ record LostRowReport(List<OfficeRows> offices, List<String> skipped) {
                     ? Formats.formatCount(office.rows().size(), "row") + " would be removed or overwritten"
                     : "not compared: " + office.error();
             text.append(Formats.escapeControls("Office " + office.office() + ": " + summary))
-                    .append('\n')
-                    .append(table.toString().indent(2));
+                    .append('\n');
+            Stream.concat(
+                            office.tables().stream().map(name -> "Table " + name),
+                            office.columns().stream()
+                                    .map(lost -> "Column " + lost.column() + " of table " + lost.table()))
+                    .forEach(object -> text.append(
+                            Formats.escapeControls(object + " would be removed").indent(2)));
+            text.append(table.toString().indent(2));
         }
         if (!skipped.isEmpty()) {
             text.append("Skipped, because not connected: ")

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 /**
  * The replicated tables, without their excluded columns. A table is identified by its index in {@code tables}.
  *
- * @param catalogId identifies the source catalog. Table and column ids are comparable only between schemas with equal
- *     values; after a dump and restore, only names are.
+ * @param catalogId identifies the source catalog, which a dump and restore replaces. Table and column ids survive that, but
+ *     values must be compared.
  * @param tables parents before children; the tables of a cycle are adjacent
  */
 public record Schema(long catalogId, List<Table> tables, List<ForeignKey> foreignKeys) {

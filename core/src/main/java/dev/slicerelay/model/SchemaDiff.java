@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which table of a schema continues each table of an earlier one. Relays and offices both use it, with its {@link TableDiff}s,
@@ -24,8 +25,13 @@ public final class SchemaDiff {
     private SchemaDiff(Schema previous, Schema next) {
         this.previous = previous;
         this.next = next;
-        previousIndexes =
-                matchElements(previous.tables(), next.tables(), hasSameCatalog(), Table::id, Table::getDisplayName);
+        previousIndexes = matchElements(
+                previous.tables(),
+                next.tables(),
+                List.of(
+                        table -> isConclusiveId(table.id(), hasSameCatalog()) ? table.id() : null,
+                        Table::getDisplayName,
+                        Table::id));
         nextIndexes = new int[previous.tables().size()];
         Arrays.fill(nextIndexes, ABSENT);
         for (int table = 0; table < previousIndexes.length; table++) {
@@ -65,16 +71,21 @@ public final class SchemaDiff {
         return previous.catalogId() == next.catalogId();
     }
 
-    /** Returns the predecessor's index for each element of {@code next}: by id if {@code byId}, and for the rest by name. */
-    static <T> int[] matchElements(
-            List<T> previous, List<T> next, boolean byId, Function<T, Object> idOf, Function<T, Object> nameOf) {
+    /** Another installation may have given a plain object id to another table, so in another catalog names take precedence. */
+    static boolean isConclusiveId(long tableId, boolean hasSameCatalog) {
+        return hasSameCatalog || ObjectIds.hasFingerprint(tableId);
+    }
+
+    /** Returns the predecessor's index for each element of {@code next}, by the first of {@code properties} that is equal and not null. */
+    static <T> int[] matchElements(List<T> previous, List<T> next, List<Function<T, @Nullable Object>> properties) {
         int[] matches = new int[next.size()];
         Arrays.fill(matches, ABSENT);
         BitSet unmatched = new BitSet();
         unmatched.set(0, previous.size());
-        for (Function<T, Object> identify : byId ? List.of(idOf, nameOf) : List.of(nameOf)) {
+        for (Function<T, @Nullable Object> identify : properties) {
             Map<Object, Integer> candidates = new HashMap<>();
             unmatched.stream().forEach(index -> candidates.put(identify.apply(previous.get(index)), index));
+            candidates.remove(null);
             for (int index = 0; index < matches.length; index++) {
                 Integer candidate =
                         matches[index] == ABSENT ? candidates.remove(identify.apply(next.get(index))) : null;

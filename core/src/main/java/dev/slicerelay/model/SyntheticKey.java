@@ -37,7 +37,8 @@ public final class SyntheticKey {
                 if (row.isNull(column)) {
                     continue;
                 }
-                values.writeVarint(sourceColumns.get(column).id());
+                values.writeVarint(
+                        ObjectIds.getOrdinal(sourceColumns.get(column).id()));
                 if (row.isLong(column)) {
                     values.writeSigned(row.getLong(column));
                 } else {

@@ -1,5 +1,6 @@
 package dev.slicerelay.model;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -13,9 +14,16 @@ public final class TableDiff {
     TableDiff(Table previous, Table next, boolean hasSameCatalog) {
         this.previous = previous;
         this.next = next;
-        hasComparableIds = hasSameCatalog && previous.id() == next.id();
+        boolean isSameTable = previous.id() == next.id();
+        hasComparableIds = hasSameCatalog && isSameTable;
+        boolean hasConclusiveIds = isSameTable && SchemaDiff.isConclusiveId(next.id(), hasSameCatalog);
         previousColumns = SchemaDiff.matchElements(
-                previous.columns(), next.columns(), hasComparableIds, Column::id, Column::name);
+                previous.columns(),
+                next.columns(),
+                List.of(
+                        column -> hasConclusiveIds ? column.id() : null,
+                        Column::name,
+                        column -> isSameTable ? column.id() : null));
     }
 
     /** Compares two definitions from the same catalog. */

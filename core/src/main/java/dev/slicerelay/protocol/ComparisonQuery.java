@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A query about a set of rows. The top {@code n} bits of a key's hash are its bucket at depth {@code n}.
  *
- * @param scopes answered in order
+ * @param scopes answered in order. A query without any is answered with the schema of the comparison.
  * @param expectsDifferences whether later queries about the same tables are likely, so that caching their hashes saves time
  */
 public record ComparisonQuery(List<Scope> scopes, boolean expectsDifferences) {

@@ -80,6 +80,13 @@ public final class ComparisonScanner implements AutoCloseable {
 
     public void answerQuery(ComparisonQuery query, PageConsumer pages) {
         output.clear();
+        if (query.scopes().isEmpty()) {
+            byte[] encoded = SchemaCodec.encodeSchema(schema);
+            for (int offset = 0; offset < encoded.length; offset += PAGE_BYTES) {
+                output.writeRaw(encoded, offset, Math.min(PAGE_BYTES, encoded.length - offset));
+                flushFullPage(pages);
+            }
+        }
         for (ComparisonQuery.Scope scope : query.scopes()) {
             if (query.expectsDifferences()) {
                 cachedBlocksByTable.computeIfAbsent(scope.table(), this::cacheTable);

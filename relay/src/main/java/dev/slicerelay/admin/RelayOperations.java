@@ -28,7 +28,11 @@ public interface RelayOperations {
     enum DifferenceKind {
         MISSING,
         EXTRA,
-        CHANGED
+        CHANGED,
+        /** The slice lacks the whole table. Only {@link #findLostRows} reports it, with an empty key. */
+        EXTRA_TABLE,
+        /** The slice lacks a column. Only {@link #findLostRows} reports it, with the column's name as the key. */
+        EXTRA_COLUMN
     }
 
     /** One differing row. {@code inRelay} is true if the relay differs from the source, and false if the office does. */
@@ -67,7 +71,7 @@ public interface RelayOperations {
     Verification verifyOffice(String officeId, boolean repair);
 
     /**
-     * Waits for the office's next connection, and reports the rows that it holds and its slice at the source lacks or has in
+     * Waits for the office's next connection, and reports the tables, columns and rows that it holds and its slice at the source lacks or has in
      * another version. It changes neither side. {@code parts} may throw to cancel the search.
      */
     void findLostRows(String officeId, Consumer<List<Difference>> parts);

@@ -3,6 +3,8 @@ package dev.slicerelay.delivery;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.protocol.ComparisonQuery;
 import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.SchemaCodec;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -28,14 +30,27 @@ public final class ComparisonSession implements Link.Listener, AutoCloseable {
         exchange = new ComparisonExchange(link, comparisonId);
     }
 
-    /** Makes the office project its rows on {@code schema}. Only a delivery would migrate it. */
-    public void start(Schema schema) {
+    /**
+     * Starts the comparison in the schema that the office has stored, and returns that schema.
+     *
+     * @param expected the probable result, in which an office without a stored schema is compared
+     */
+    public Schema start(Schema expected) {
+        boolean isExpected = hello.schemaHash() == 0 || hello.schemaHash() == SchemaCodec.hashSchema(expected);
         link.execute(() -> {
             // The office's own value leaves its history unchanged. It adds 1 when it searches for a later history.
             long acceptedMicros = Math.min(hello.acceptedMicros(), Message.Hello.UNKNOWN_ACCEPTANCE - 1);
-            link.send(new Message.Welcome(schema, acceptedMicros, Message.Hello.ANY_RELAY));
+            link.send(new Message.Welcome(isExpected ? expected : null, acceptedMicros, Message.Hello.ANY_RELAY));
             sendHeartbeats();
         });
+        if (isExpected) {
+            return expected;
+        }
+        byte[] encoded = requestAnswer(new ComparisonQuery(List.of(), false));
+        if (encoded.length == 0) {
+            throw new IllegalStateException("office " + hello.officeId() + " cannot report its schema; upgrade it");
+        }
+        return SchemaCodec.decodeSchema(encoded);
     }
 
     /** Blocks until the office has answered, and throws {@link IllegalStateException} if it does not. */

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds the rows that an office holds and its slice at the source lacks, or has in another version. It does not use the
+ * Finds the tables, columns and rows that an office holds and its slice at the source lacks, or has in another version. It does not use the
  * relay's store, which cannot follow a restored dump until its history is accepted. Thread-safe.
  */
 final class LostRowFinder {
@@ -54,15 +54,16 @@ final class LostRowFinder {
     /** See {@link dev.slicerelay.admin.RelayOperations#findLostRows}. */
     void findLostRows(String officeId, Consumer<List<Difference>> parts) throws SQLException {
         Definition definition = Installation.readDefinition(source);
-        Schema schema = definition.getOfficeSchema();
         CompletableFuture<ComparisonSession> request = hub.requestComparison(officeId);
         try {
             ComparisonSession office = awaitOffice(officeId, request, parts);
-            office.start(schema);
+            Schema schema = office.start(definition.getOfficeSchema());
             SourceSlice.readSlice(source, definition, officeId, rows -> {
+                ProjectedSlice projected = new ProjectedSlice(schema, definition.getOfficeSchema(), rows);
                 try (ComparisonScanner slice =
-                        new ComparisonScanner(schema, rows, new SpillBuffer(spillDirectory, 1 << 20))) {
+                        new ComparisonScanner(schema, projected, new SpillBuffer(spillDirectory, 1 << 20))) {
                     for (int table = 0; table < schema.tables().size(); table++) {
+                        parts.accept(listExtraObjects(schema.getTable(table), table, projected));
                         compareTable(schema.getTable(table), table, office, slice, parts);
                     }
                 }
@@ -87,6 +88,16 @@ final class LostRowFinder {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return request.join();
+    }
+
+    private static List<Difference> listExtraObjects(Table table, int tableIndex, ProjectedSlice slice) {
+        if (!slice.hasTable(tableIndex)) {
+            return List.of(new Difference(table.getDisplayName(), List.of(), DifferenceKind.EXTRA_TABLE, false));
+        }
+        return slice.listAbsentColumns(tableIndex).stream()
+                .map(column -> new Difference(
+                        table.getDisplayName(), List.of(column.name()), DifferenceKind.EXTRA_COLUMN, false))
+                .toList();
     }
 
     private static void compareTable(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * column ids are those of {@link Identities}.
  *
  * @param moneyFractionDigits of the source's currency at the last init
- * @param identities of the approved tables and of those that the rules file names
+ * @param identities of the {@linkplain #listBoundTables bound tables}, and of those that have been and still exist
  * @param approvedTableIds the tables that the last init reached; offices receive no other
  * @param keys the key columns of each captured table
  * @param references the followed foreign keys
@@ -95,6 +95,13 @@ record Bindings(
             });
         });
         return bindings;
+    }
+
+    /** Returns the ids of the approved tables and of those that the rules file names, in ascending order. */
+    Set<Long> listBoundTables() {
+        Set<Long> tableIds = new TreeSet<>(approvedTableIds);
+        tables.values().forEach(table -> tableIds.add(table.id));
+        return tableIds;
     }
 
     /** Returns by table the columns that the rules file uses, or that hold a followed foreign key. */

@@ -2,6 +2,7 @@ package dev.slicerelay.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.ObjectIds;
 import dev.slicerelay.rules.Bindings.Attribute;
 import dev.slicerelay.rules.SourceTable.Reference;
 import dev.slicerelay.rules.TableIdentity.ColumnIdentity;
@@ -25,11 +26,9 @@ import java.util.stream.Stream;
  * name first, and otherwise stays with its object. Former names count because a swap may span transactions. Within one
  * relation, only the columns that the rules depend on follow their names.
  *
- * <p>A new id is the object id or the attribute number, unless that is in use.
+ * <p>{@link ObjectIds} creates new ids. A table that the rules no longer reach keeps its id, but does not follow its name.
  */
 final class Identities {
-    private static final long OBJECT_ID_COUNT = 1L << 32;
-
     private final Bindings previous;
     private final boolean isRestored;
     private final Map<Long, Set<Integer>> usedColumnIds;
@@ -48,9 +47,12 @@ final class Identities {
         source.tables().values().stream()
                 .filter(table -> !table.isViewOrPartition())
                 .forEach(table -> relationIds.put(new QualifiedName(table.namespace(), table.name()), table.id()));
+        Set<Long> boundTableIds = previous.listBoundTables();
         Map<Long, TableIdentity> matches = matchObjects(
                 previous.identities(),
-                identity -> identity.names().stream().flatMap(name -> Stream.ofNullable(relationIds.get(name))),
+                identity -> identity.names().stream()
+                        .filter(_ -> boundTableIds.contains(identity.id()))
+                        .flatMap(name -> Stream.ofNullable(relationIds.get(name))),
                 identity -> Stream.of(identity.relationId())
                         .filter(id -> !isRestored && source.tables().containsKey(id)));
         for (SourceTable table : source.tables().values()) {
@@ -76,6 +78,13 @@ final class Identities {
     TableIdentity getIdentity(long tableId) {
         TableIdentity identity = currentById.get(tableId);
         return identity == null ? requireNonNull(previousById.get(tableId)).withoutRelation() : identity;
+    }
+
+    /** Returns the identities of the previous compilation whose relations still exist. */
+    List<TableIdentity> listContinuedIdentities() {
+        return previous.identities().stream()
+                .flatMap(identity -> Stream.ofNullable(currentById.get(identity.id())))
+                .toList();
     }
 
     /** Returns whether object ids have changed since the previous compilation, as after a dump and restore. */
@@ -133,9 +142,15 @@ final class Identities {
     }
 
     private TableIdentity createIdentity(SourceTable table) {
-        long id = table.id();
+        // Bindings of version 1 have no identities, and their offices know each table by its object id.
+        long id = previous.identities().isEmpty() && !previous.tables().isEmpty()
+                ? table.id()
+                : ObjectIds.createTableId(
+                        table.id(),
+                        table.getQualifiedName(),
+                        table.columns().stream().map(SourceColumn::replicated).toList());
         while (previousById.containsKey(id)) {
-            id += OBJECT_ID_COUNT;
+            id++;
         }
         return new TableIdentity(id, 0, List.of(), List.of(), 0);
     }
@@ -160,7 +175,10 @@ final class Identities {
             ColumnIdentity match = matches.get(column.id());
             if (match == null) {
                 lastColumnId = Math.max(lastColumnId + 1, column.id());
-                match = new ColumnIdentity(lastColumnId, column.id(), List.of());
+                int id = identity.names().isEmpty()
+                        ? lastColumnId
+                        : ObjectIds.createColumnId(lastColumnId, column.name());
+                match = new ColumnIdentity(id, column.id(), List.of());
             }
             boolean keepsNames = usedIds.contains(match.id())
                     || (keyIds.contains(match.id())

@@ -197,12 +197,15 @@ public final class RulesCompiler {
                                     .map(Column::id)
                                     .toList());
         }
-        Set<Long> tableIds = new TreeSet<>(current.approvedTableIds());
-        current.tables().values().forEach(table -> tableIds.add(table.id()));
+        Set<Long> tableIds = current.listBoundTables();
         for (long tableId : tableIds) {
             TableIdentity identity = identities.getIdentity(tableId);
             current.identities().add(resolver.followsBindings() ? identity : identity.withoutFormerNames());
         }
+        // An office may keep such a table for its local data, and recognizes it by its id if it returns.
+        identities.listContinuedIdentities().stream()
+                .filter(identity -> !tableIds.contains(identity.id()))
+                .forEach(identity -> current.identities().add(identity.withoutFormerNames()));
     }
 
     private Optional<Rule> compileRule(RuleEntry entry) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.slicerelay.rules;
 
 import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.ObjectIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -167,8 +168,9 @@ record SourceTable(
             List<Integer> parentColumnIds,
             boolean declared) {
         /** The order of one table's references, which depends on ids alone. */
-        static final Comparator<Reference> ORDER =
-                Comparator.comparing(key -> key.childColumnIds + " " + key.parentId + key.parentColumnIds);
+        static final Comparator<Reference> ORDER = Comparator.comparing(
+                key -> key.childColumnIds.stream().map(ObjectIds::getOrdinal).toList() + " " + key.parentId
+                        + key.parentColumnIds + key.childColumnIds);
 
         boolean hasSameEnds(Reference other) {
             return childId == other.childId && ORDER.compare(this, other) == 0;

@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param relationId the object id, or 0 while no relation has the identity
  * @param names the names that the table has had since init, the current one last
- * @param lastColumnId the highest column id that the table has ever had
+ * @param lastColumnId the highest ordinal that a column id of the table has ever had
  */
 public record TableIdentity(
         long id, long relationId, List<QualifiedName> names, List<ColumnIdentity> columns, int lastColumnId) {

@@ -326,7 +326,8 @@ final class NameFollowingTest {
     @Test
     void checksFileAgainstExclusionsOfBindingsVersion1() throws SQLException {
         String bindings = "{\"version\": 1, \"catalogId\": " + CatalogIds.readCatalogId(fixture.getConnection())
-                + ", \"tables\": {\"product\": {\"id\": " + getTable("product").id()
+                + ", \"tables\": {\"product\": {\"id\": "
+                + fixture.queryTexts("SELECT 'public.product'::regclass::oid").getFirst()
                 + ", \"excludedColumns\": {\"cost\": [2]}}}}";
         fixture.executeScript("ALTER TABLE product RENAME cost TO old_cost; ALTER TABLE product ADD cost int");
 

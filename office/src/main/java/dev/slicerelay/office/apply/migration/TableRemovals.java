@@ -174,13 +174,11 @@ public final class TableRemovals {
         List<Table> tables = new ArrayList<>(delivered.tables());
         for (int index : localIndexes.keySet()) {
             Table table = stored.getTable(index);
-            // An id of another catalog must match no table of this one.
-            long id = stored.catalogId() == delivered.catalogId() ? table.id() : -1L - index;
-            Table retired = copyTable(table, id, table.name());
+            Table retired = table;
             while (hasName(tables, retired)
                     || (!retired.name().equals(table.name())
                             && catalog.findTable(dialect.getTableName(retired)) != null)) {
-                retired = copyTable(table, id, retired.name() + DISPLACED_SUFFIX);
+                retired = copyTable(table, retired.name() + DISPLACED_SUFFIX);
             }
             tables.add(retired);
         }
@@ -221,9 +219,15 @@ public final class TableRemovals {
                 .anyMatch(other -> catalog.isSameTable(dialect.getTableName(other), dialect.getTableName(table)));
     }
 
-    private static Table copyTable(Table table, long id, String name) {
+    private static Table copyTable(Table table, String name) {
         return new Table(
-                id, table.namespace(), name, table.columns(), table.keyColumns(), table.uniqueKeys(), table.indexes());
+                table.id(),
+                table.namespace(),
+                name,
+                table.columns(),
+                table.keyColumns(),
+                table.uniqueKeys(),
+                table.indexes());
     }
 
     private boolean hasRows(int table) throws SQLException {
