@@ -52,6 +52,7 @@ CREATE TABLE IF NOT EXISTS slicerelay.revocation (
     id text PRIMARY KEY,
     office_id text
 );
+ALTER TABLE slicerelay.revocation ADD COLUMN IF NOT EXISTS revoked_at timestamptz NOT NULL DEFAULT pg_catalog.now();
 
 CREATE OR REPLACE FUNCTION slicerelay.record_revocation() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
