@@ -25,11 +25,14 @@ public final class RowDecoder implements RowMapper<byte[]> {
     /** Computed at first use, because it visits every foreign key and a binding creates decoders for every table. */
     private boolean @Nullable [] isCompared;
 
-    /** The values of one row, as {@link ValueCodec#readValue} returns them. */
+    /** The values of one row, as the driver returns them. */
     @FunctionalInterface
     public interface ValueSource {
         @Nullable
         Object getValue(int index) throws SQLException;
+
+        /** Throws {@link MalformedDataException} if no write of {@code column} would have stored {@code value} in this form. */
+        default void checkStorageClass(int index, Column column, Object value) throws SQLException {}
     }
 
     RowDecoder(ValueCodec codec, Surrogates surrogates, Schema schema, int tableIndex, List<Integer> columns) {
@@ -57,7 +60,7 @@ public final class RowDecoder implements RowMapper<byte[]> {
 
     @Override
     public byte[] mapRow(ResultSet result) throws SQLException {
-        return decodeValues(index -> codec.readValue(result, index + 1));
+        return decodeValues(codec.createValueSource(result));
     }
 
     public byte[] decodeValues(ValueSource values) throws SQLException {
@@ -72,6 +75,7 @@ public final class RowDecoder implements RowMapper<byte[]> {
                 continue;
             }
             try {
+                values.checkStorageClass(index, definitions.get(index), value);
                 codec.decodeNonNull(definitions.get(index), isCompared[index], value, output);
             } catch (MalformedDataException e) {
                 surrogates.addSurrogate(definitions.get(index), value, inKey[index], output);

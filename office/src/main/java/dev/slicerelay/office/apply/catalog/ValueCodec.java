@@ -24,7 +24,8 @@ public abstract class ValueCodec {
 
     public abstract Object encodeBytes(Column column, Row row, int index);
 
-    public abstract @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException;
+    /** Returns a reader of the current row of {@code result}, which must not be used once that is closed. */
+    public abstract RowDecoder.ValueSource createValueSource(ResultSet result) throws SQLException;
 
     /**
      * Adds {@code value} to {@code output}, or throws {@link MalformedDataException}.

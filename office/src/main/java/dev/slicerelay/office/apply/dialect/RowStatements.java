@@ -111,6 +111,11 @@ public interface RowStatements {
         throw new UnsupportedOperationException("canReplaceRows is false");
     }
 
+    /** Returns the start of an UPDATE statement of {@code table}, which must be guarded if it has triggers. */
+    default String formatUpdatePrefix(BoundTable table) {
+        return "UPDATE " + table.getSqlName();
+    }
+
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;
 
     /** Runs {@code writes} in their order, so that no foreign key between their rows fails or acts. Foreign keys must be deferred. */

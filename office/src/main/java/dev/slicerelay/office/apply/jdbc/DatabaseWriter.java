@@ -166,9 +166,12 @@ final class DatabaseWriter implements AutoCloseable {
                 // The write monitor attributes the first commit after a poll to this connection.
                 pollExternalWrites();
             }
-            stateTables.writeFreshness(time);
+            boolean hasWritten = stateTables.writeFreshness(time);
             dialect.getTransactions().commitTransaction();
-            dialect.getWriteMonitor().recordCommit();
+            // The monitor would skip another connection's commit in place of one that has written nothing.
+            if (hasWritten) {
+                dialect.getWriteMonitor().recordCommit();
+            }
         } catch (SQLException e) {
             LOG.info("Cannot update _slicerelay_freshness, will retry: {}", dialect.describeError(e));
             runOrInvalidate(dialect.getTransactions()::rollbackTransaction);

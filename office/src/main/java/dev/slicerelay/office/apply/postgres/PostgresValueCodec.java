@@ -7,11 +7,10 @@ import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowWriter;
 import dev.slicerelay.model.UserType;
 import dev.slicerelay.model.ValueKind;
+import dev.slicerelay.office.apply.catalog.RowDecoder;
 import dev.slicerelay.office.apply.catalog.Surrogates;
 import dev.slicerelay.office.apply.catalog.ValueCodec;
 import java.sql.ResultSet;
-import java.sql.SQLException;
-import org.jspecify.annotations.Nullable;
 
 /** Exchanges every value with PostgreSQL in its text form, and money in that of numeric. */
 final class PostgresValueCodec extends ValueCodec {
@@ -35,8 +34,8 @@ final class PostgresValueCodec extends ValueCodec {
     }
 
     @Override
-    public @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
-        return result.getString(resultColumn);
+    public RowDecoder.ValueSource createValueSource(ResultSet result) {
+        return index -> result.getString(index + 1);
     }
 
     @Override

@@ -73,12 +73,12 @@ public final class ChangeApplier {
         this.indexNewTables = indexNewTables;
         writer = new ChangeWriter(
                 dialect,
-                new CaseFoldedSearch(dialect, pending),
+                pending,
                 attempt.strategy() instanceof ApplyStrategy.Isolating isolating
                                 && isolating != ApplyStrategy.Isolating.SAVEPOINTS
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
-        checker = new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending);
+        checker = new ReferenceChecker(dialect.getRowStatements(), writer, schema, pending);
         dialect.getRowStatements().guardActions(schema);
         if (schema.hasTriggersOrRules()) {
             dialect.getRowStatements().guardReplicatedValues(schema.getTables());
@@ -218,6 +218,7 @@ public final class ChangeApplier {
             retryKeyConflicts();
             pending.queueAllDependents();
             new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
+            writer.retryLocalValues(schema);
         }
         if (bulkLoad != null) {
             bulkLoad.finishLoad();

@@ -46,6 +46,7 @@ public final class ChangeWriter {
     private final RowStatements statements;
     private final LocalValues localValues;
     private final CaseFoldedSearch caseFoldedSearch;
+    private final UnrestoredRows unrestoredRows;
     private final SqlAction checkAfterWrite;
     private long rowCountDelta;
 
@@ -58,8 +59,11 @@ public final class ChangeWriter {
         }
     }
 
-    ChangeWriter(Dialect dialect, CaseFoldedSearch caseFoldedSearch, SqlAction checkAfterWrite) {
-        this.caseFoldedSearch = caseFoldedSearch;
+    private record RefusedValue(String columnName, LocalValues.Entry entry, String reason) {}
+
+    ChangeWriter(Dialect dialect, PendingChanges pending, SqlAction checkAfterWrite) {
+        caseFoldedSearch = new CaseFoldedSearch(dialect, pending);
+        unrestoredRows = new UnrestoredRows(pending);
         this.dialect = dialect;
         this.checkAfterWrite = checkAfterWrite;
         statements = dialect.getRowStatements();
@@ -121,11 +125,14 @@ public final class ChangeWriter {
                         (index, result) -> batch.get(index).storedByteCount = sumColumns(result)),
                 (change, error) -> {
                     // A data exception means that the table cannot hold the key, so there is no row to delete.
-                    if (!change.isDelete()
-                            || !String.valueOf(error.getSQLState()).startsWith("22")) {
+                    if (!change.isDelete() || !isDataException(error)) {
                         markRefused(change, error);
                     }
                 });
+    }
+
+    static boolean isDataException(SQLException error) {
+        return String.valueOf(error.getSQLState()).startsWith("22");
     }
 
     private static long sumColumns(ResultSet result) throws SQLException {
@@ -212,7 +219,7 @@ public final class ChangeWriter {
         }
     }
 
-    private void markRefused(Change change, SQLException error) {
+    void markRefused(Change change, SQLException error) {
         String message = dialect.describeError(error);
         boolean definite = dialect.classifyError(error) == ErrorClass.REFUSAL;
         boolean hasChild = message.startsWith(RowStatements.ACTION_MESSAGE)
@@ -314,14 +321,7 @@ public final class ChangeWriter {
         for (Write write : writes) {
             countRows(write.operation(), write.changes().size());
             if (write.operation() == Operation.INSERT) {
-                restoreLocalValues(
-                        table,
-                        write.createBatch(table),
-                        entries -> checkWrites(
-                                table,
-                                entries.stream()
-                                        .map(entry -> write.changes().get(entry.rowIndex()))
-                                        .toList()));
+                restoreLocalValues(table, write.createBatch(table), createCheck(table, write.changes()));
             }
         }
     }
@@ -378,9 +378,48 @@ public final class ChangeWriter {
                         : statements.insertRows(table, table.createBatch(remaining, Change::getImage)));
     }
 
-    /** Gives inserted {@code rows} their saved local values. A value that the database or {@code check} refuses stays saved. */
+    /** Gives inserted {@code rows} their saved local values. One that the database or {@code check} refuses is tried again later. */
     private void restoreLocalValues(BoundTable table, RowBatch rows, SqlConsumer<List<LocalValues.Entry>> check)
             throws SQLException {
+        for (RefusedValue value : tryRestoreValues(table, rows, check)) {
+            unrestoredRows.addRow(
+                    table.getIndex(),
+                    RowWriter.encodeKey(
+                            table.getTable(), rows.getRow(value.entry().rowIndex())));
+        }
+    }
+
+    /** Follows the last row change, which may have been the parent of a refused local value. One that is refused again stays saved. */
+    void retryLocalValues(BoundSchema schema) throws SQLException {
+        for (List<Change> keys = unrestoredRows.pollKeys(); !keys.isEmpty(); keys = unrestoredRows.pollKeys()) {
+            BoundTable table = schema.getTable(keys.getFirst().table);
+            readStoredImages(table, keys, batch -> {
+                // An insert may have been undone since.
+                List<Change> rows = batch.stream()
+                        .filter(row -> row.storedImage != null)
+                        .map(row -> new Change(row.table, row.key, row.storedImage))
+                        .toList();
+                for (RefusedValue value :
+                        tryRestoreValues(table, table.createBatch(rows, Change::getImage), createCheck(table, rows))) {
+                    LOG.warn(
+                            "The value of column {} for key {} of table {} stays in _slicerelay_local_value: {}",
+                            value.columnName(),
+                            value.entry().rowKey(),
+                            table.getLocal().name(),
+                            value.reason());
+                }
+            });
+        }
+    }
+
+    private SqlConsumer<List<LocalValues.Entry>> createCheck(BoundTable table, List<Change> rows) {
+        return entries -> checkWrites(
+                table, entries.stream().map(entry -> rows.get(entry.rowIndex())).toList());
+    }
+
+    private List<RefusedValue> tryRestoreValues(
+            BoundTable table, RowBatch rows, SqlConsumer<List<LocalValues.Entry>> check) throws SQLException {
+        List<RefusedValue> refused = new ArrayList<>();
         for (Map.Entry<LocalValues.SavedColumn, List<LocalValues.Entry>> found :
                 localValues.findEntries(table, rows).entrySet()) {
             isolateRefusals(
@@ -389,13 +428,10 @@ public final class ChangeWriter {
                         localValues.restoreEntries(table, found.getKey(), entries, rows);
                         check.accept(entries);
                     },
-                    (entry, error) -> LOG.warn(
-                            "The value of column {} for key {} of table {} stays in _slicerelay_local_value: {}",
-                            found.getKey().column().name(),
-                            entry.rowKey(),
-                            table.getLocal().name(),
-                            dialect.describeError(error)));
+                    (entry, error) -> refused.add(
+                            new RefusedValue(found.getKey().column().name(), entry, dialect.describeError(error))));
         }
+        return refused;
     }
 
     /** Fails if {@code changes} were stored with other values, or have violated a local constraint. */

@@ -71,7 +71,7 @@ final class GroupResolver {
         this.pending = pending;
         this.writer = writer;
         this.indefinitePhase = indefinitePhase;
-        checker = new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending);
+        checker = new ReferenceChecker(dialect.getRowStatements(), writer, schema, pending);
         dependencies = new GroupDependencies(schema, pending, indefinitePhase);
     }
 

@@ -205,7 +205,7 @@ public final class LocalValues {
     }
 
     private void updateRows(BoundTable table, SavedColumn saved, RowBatch rows) throws SQLException {
-        String prefix = syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET "
+        String prefix = statements.formatUpdatePrefix(table) + " AS p SET "
                 + SqlText.quoteName(saved.column().name()) + " = " + formatRestoredValue(table, saved) + " FROM ";
         try {
             if (statements.executeForMatches(

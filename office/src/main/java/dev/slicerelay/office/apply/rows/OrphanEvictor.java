@@ -76,8 +76,7 @@ public final class OrphanEvictor {
                 unscannedTables.or(findChildTables(row.table));
             }
         });
-        ReferenceChecker checker =
-                new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, candidates);
+        ReferenceChecker checker = new ReferenceChecker(dialect.getRowStatements(), writer, schema, candidates);
         while (!unscannedTables.isEmpty()) {
             BoundTable table = schema.getTable(unscannedTables.nextSetBit(0));
             unscannedTables.clear(table.getIndex());

@@ -77,7 +77,7 @@ public final class OrphanTable {
                     .filter(row -> row.storedImage != null)
                     .map(row -> new Change(row.table, row.key, row.storedImage))
                     .toList();
-            new ReferenceChecker(dialect.getRowStatements(), writer.getCaseFoldedSearch(), schema, pending)
+            new ReferenceChecker(dialect.getRowStatements(), writer, schema, pending)
                     .checkParentsExist(table, links, rows);
             for (Change orphan : Change.selectMatching(rows, row -> row.pendingCause != null)) {
                 consumer.accept(orphan);

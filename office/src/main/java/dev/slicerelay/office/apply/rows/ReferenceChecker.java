@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Sets the cause of changes that would leave a row without its parent. It considers only those that need a write. */
 final class ReferenceChecker {
     private final RowStatements statements;
+    private final ChangeWriter writer;
     private final CaseFoldedSearch caseFoldedSearch;
     private final BoundSchema schema;
     private final PendingChanges pending;
@@ -44,10 +45,10 @@ final class ReferenceChecker {
         AFTER_GROUP
     }
 
-    ReferenceChecker(
-            RowStatements statements, CaseFoldedSearch caseFoldedSearch, BoundSchema schema, PendingChanges pending) {
+    ReferenceChecker(RowStatements statements, ChangeWriter writer, BoundSchema schema, PendingChanges pending) {
         this.statements = statements;
-        this.caseFoldedSearch = caseFoldedSearch;
+        this.writer = writer;
+        caseFoldedSearch = writer.getCaseFoldedSearch();
         this.schema = schema;
         this.pending = pending;
     }
@@ -90,25 +91,34 @@ final class ReferenceChecker {
                     changes,
                     change -> change.needsWrite()
                             || (change.id != 0 && change.pendingCause == null && link.reference() != null));
-            RowBatch rows = table.createBatch(groups, group -> group.getFirst().getImage());
-            Reference reference = link.reference();
-            if (reference != null && reference.needsCaseFoldedSearch()) {
-                checkCaseFoldedParents(reference, link.lookup(), groups, rows);
-                continue;
-            }
-            BitSet found = findExisting(link.lookup(), rows);
-            for (int index = found.nextClearBit(0); index < groups.size(); index = found.nextClearBit(index + 1)) {
-                Row row = rows.getRow(index);
-                String parent = Labels.formatLabel(
-                        link.parentName(),
-                        link.lookup().matches().stream()
-                                .map(match -> ValueCodec.formatValue(match.valueColumn(), row, match.valueIndex()))
-                                .toList());
-                PendingCause pendingCause = link.reference() == null
-                        ? PendingCause.forMissingLocalParent(parent)
-                        : PendingCause.forMissingParent(parent);
-                groups.get(index).forEach(change -> change.pendingCause = pendingCause);
-            }
+            // A lookup fails if the parent's type cannot hold the value.
+            writer.isolateRefusals(
+                    groups,
+                    part -> findParents(table, link, part),
+                    (group, error) -> group.forEach(change -> writer.markRefused(change, error)));
+        }
+    }
+
+    /** The changes of each of {@code groups} have the same parent. */
+    private void findParents(BoundTable table, ParentLink link, List<List<Change>> groups) throws SQLException {
+        RowBatch rows = table.createBatch(groups, group -> group.getFirst().getImage());
+        Reference reference = link.reference();
+        if (reference != null && reference.needsCaseFoldedSearch()) {
+            checkCaseFoldedParents(reference, link.lookup(), groups, rows);
+            return;
+        }
+        BitSet found = findExisting(link.lookup(), rows);
+        for (int index = found.nextClearBit(0); index < groups.size(); index = found.nextClearBit(index + 1)) {
+            Row row = rows.getRow(index);
+            String parent = Labels.formatLabel(
+                    link.parentName(),
+                    link.lookup().matches().stream()
+                            .map(match -> ValueCodec.formatValue(match.valueColumn(), row, match.valueIndex()))
+                            .toList());
+            PendingCause pendingCause = link.reference() == null
+                    ? PendingCause.forMissingLocalParent(parent)
+                    : PendingCause.forMissingParent(parent);
+            groups.get(index).forEach(change -> change.pendingCause = pendingCause);
         }
     }
 
@@ -145,7 +155,6 @@ final class ReferenceChecker {
                             && (timing == Timing.BEFORE_SINGLE_WRITE
                                     || isDeferred(link, change) == (timing == Timing.AFTER_GROUP))
                             && releasesValues(table, link, change));
-            Lookup successorLookup = link.successorLookup();
             if (releasing.isEmpty()) {
                 continue;
             }
@@ -166,23 +175,35 @@ final class ReferenceChecker {
                         false));
                 continue;
             }
-            RowBatch rows = table.createBatch(releasing, Change::getStoredImage);
-            if (reference != null && reference.needsCaseFoldedSearch()) {
-                checkCaseFoldedChildren(reference, link.lookup(), releasing, rows, timing);
-                continue;
-            }
-            BitSet succeeded = timing == Timing.AFTER_GROUP && successorLookup != null
-                    ? findExisting(successorLookup, rows)
-                    : new BitSet();
-            statements.findMatches(link.lookup(), rows, (index, result) -> {
-                Change change = releasing.get(index);
-                if (!succeeded.get(index)) {
-                    change.pendingCause = PendingCause.forChild(
-                            link.labelMapper().mapRow(result),
-                            link.referrer() == Referrer.LOCAL_TABLE && !isDeferred(link, change));
+            writer.isolateRefusals(releasing, part -> findChildren(table, link, part, timing), (change, error) -> {
+                // No child has a value that its type cannot hold.
+                if (!ChangeWriter.isDataException(error)) {
+                    writer.markRefused(change, error);
                 }
             });
         }
+    }
+
+    private void findChildren(BoundTable table, ChildLink link, List<Change> releasing, Timing timing)
+            throws SQLException {
+        Reference reference = link.reference();
+        Lookup successorLookup = link.successorLookup();
+        RowBatch rows = table.createBatch(releasing, Change::getStoredImage);
+        if (reference != null && reference.needsCaseFoldedSearch()) {
+            checkCaseFoldedChildren(reference, link.lookup(), releasing, rows, timing);
+            return;
+        }
+        BitSet succeeded = timing == Timing.AFTER_GROUP && successorLookup != null
+                ? findExisting(successorLookup, rows)
+                : new BitSet();
+        statements.findMatches(link.lookup(), rows, (index, result) -> {
+            Change change = releasing.get(index);
+            if (!succeeded.get(index)) {
+                change.pendingCause = PendingCause.forChild(
+                        link.labelMapper().mapRow(result),
+                        link.referrer() == Referrer.LOCAL_TABLE && !isDeferred(link, change));
+            }
+        });
     }
 
     /** {@code rows} has the stored images of {@code changes}. */

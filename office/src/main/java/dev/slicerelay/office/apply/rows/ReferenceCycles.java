@@ -134,28 +134,34 @@ final class ReferenceCycles {
             succeeded.set(index, addProviderEdges(change, reference.encodeParent(change.getStoredImage())));
         }
         List<Change> retained = new ArrayList<>();
-        statements.findMatches(
-                link.referrer() == Referrer.LOCAL_TABLE
-                        ? link.lookup()
-                        : link.lookup().withAllRows(),
-                table.createBatch(releasing, Change::getStoredImage),
-                (index, result) -> {
-                    Change change = releasing.get(index);
-                    if (retainedIds.get(change.id)) {
-                        return;
-                    }
-                    String label = link.labelMapper().mapRow(result);
-                    Change child = link.referrer() == Referrer.LOCAL_TABLE ? null : pending.findActiveChange(label);
-                    if (child != null
-                            && failedIds.get(child.id)
-                            && (child.isDelete() || link.referrer() == Referrer.REPLICATED_COLUMNS)) {
-                        addEdge(change, child.id);
-                    } else if (!succeeded.get(index)) {
-                        retainedIds.set(change.id);
-                        change.pendingCause = PendingCause.forChild(label, false);
-                        retained.add(change);
-                    }
-                });
+        // ReferenceChecker has handled the values for which the lookup fails.
+        writer.isolateRefusals(
+                BoundTable.listIndexes(releasing),
+                part -> statements.findMatches(
+                        link.referrer() == Referrer.LOCAL_TABLE
+                                ? link.lookup()
+                                : link.lookup().withAllRows(),
+                        table.createBatch(part, index -> releasing.get(index).getStoredImage()),
+                        (partIndex, result) -> {
+                            int index = part.get(partIndex);
+                            Change change = releasing.get(index);
+                            if (retainedIds.get(change.id)) {
+                                return;
+                            }
+                            String label = link.labelMapper().mapRow(result);
+                            Change child =
+                                    link.referrer() == Referrer.LOCAL_TABLE ? null : pending.findActiveChange(label);
+                            if (child != null
+                                    && failedIds.get(child.id)
+                                    && (child.isDelete() || link.referrer() == Referrer.REPLICATED_COLUMNS)) {
+                                addEdge(change, child.id);
+                            } else if (!succeeded.get(index)) {
+                                retainedIds.set(change.id);
+                                change.pendingCause = PendingCause.forChild(label, false);
+                                retained.add(change);
+                            }
+                        }),
+                (_, _) -> {});
         for (Change change : retained) {
             pending.putChange(change, Phase.ACTIVE);
         }

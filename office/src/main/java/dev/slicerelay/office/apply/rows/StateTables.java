@@ -17,6 +17,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.SchemaCodec;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -125,9 +126,14 @@ public final class StateTables {
         }
     }
 
-    public void writeFreshness(Instant time) throws SQLException {
-        session.executeSql(
-                "UPDATE _slicerelay_freshness SET current_at = '" + time.truncatedTo(ChronoUnit.SECONDS) + "'");
+    /** Returns whether the stored time differed. */
+    public boolean writeFreshness(Instant time) throws SQLException {
+        String literal = "'" + time.truncatedTo(ChronoUnit.SECONDS) + "'";
+        try (Statement statement = session.getConnection().createStatement()) {
+            return statement.executeUpdate("UPDATE _slicerelay_freshness SET current_at = " + literal
+                            + " WHERE current_at IS DISTINCT FROM " + literal)
+                    > 0;
+        }
     }
 
     @Nullable

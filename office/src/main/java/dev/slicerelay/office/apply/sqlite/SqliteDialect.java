@@ -111,6 +111,10 @@ final class SqliteDialect implements Dialect {
         }
         return switch (sqliteError.getResultCode()) {
             case SQLITE_CONSTRAINT_UNIQUE, SQLITE_CONSTRAINT_PRIMARYKEY -> ErrorClass.CONFLICT;
+            case SQLITE_CONSTRAINT_TRIGGER ->
+                describeError(error).startsWith(SqliteTriggerGuard.UNIQUE_MESSAGE)
+                        ? ErrorClass.CONFLICT
+                        : ErrorClass.REFUSAL;
             default ->
                 switch (SQLiteErrorCode.getErrorCode(error.getErrorCode())) {
                     // SQLITE_ERROR includes the run-time errors of triggers and expressions, such as malformed JSON.

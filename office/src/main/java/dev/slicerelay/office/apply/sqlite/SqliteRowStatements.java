@@ -146,6 +146,11 @@ final class SqliteRowStatements implements RowStatements {
     }
 
     @Override
+    public String formatUpdatePrefix(BoundTable table) {
+        return "UPDATE" + getStatements(table).getConflictPolicy() + " " + table.getSqlName();
+    }
+
+    @Override
     public void runWithoutChecks(SqlSession.SqlAction action) throws SQLException {
         session.executeSql("PRAGMA ignore_check_constraints = ON");
         try {
@@ -212,7 +217,7 @@ final class SqliteRowStatements implements RowStatements {
         List<Lookup.Match> matches = isDelete
                 ? table.getRowLookup().matches()
                 : table.matchColumns(table.getTable().keyColumns());
-        String sql = dialect.getLocalValueSyntax().formatUpdatePrefix(table.getLocal()) + " SET "
+        String sql = formatUpdatePrefix(table) + " SET "
                 + SqlText.quoteName(column.name()) + (column.notNull() ? " = random()" : " = NULL")
                 + formatCondition(matches) + " AND " + SqlText.quoteName(column.name()) + " IS NOT NULL"
                 + (writesTable(write, key.parent())
@@ -264,9 +269,7 @@ final class SqliteRowStatements implements RowStatements {
         List<Lookup.Match> columns =
                 table.matchColumns(BoundTable.listIndexes(table.getTable().columns()));
         return executeEach(
-                (alwaysAborting || TableStatements.hasConflictClause(table.getLocal())
-                                ? "INSERT OR ABORT INTO "
-                                : "INSERT INTO ")
+                "INSERT" + getStatements(table).getConflictPolicy() + " INTO "
                         + table.getSqlName()
                         + RowStatements.formatInsertLists(table, "", expressionsByColumn)
                         + formatInput(columns),

@@ -19,6 +19,10 @@ import org.sqlite.Function;
  * one row, the first row that a guard sees in that table is the statement's own.
  */
 final class SqliteTriggerGuard {
+    /** The start of SQLite's message for a unique violation, which a guard raises too. */
+    static final String UNIQUE_MESSAGE = "UNIQUE constraint failed: ";
+
+    private static final String UNIQUE_CONSTRAINTS = SqlText.loadResource("sqlite/unique-constraints");
     private static final String FUNCTION_NAME = "_slicerelay_is_other_row";
     private static final String IGNORE_ROW = "SELECT RAISE(IGNORE)";
     private static final Pattern TRIGGER_HEADER = Pattern.compile("(?is)^.*?\\bBEGIN\\b");
@@ -51,6 +55,9 @@ final class SqliteTriggerGuard {
                     .matcher(bodies)
                     .find()) {
                 guardTable(table);
+            }
+            if (table.getLocal().hasTriggers() && TableStatements.hasConflictClause(table.getLocal())) {
+                guardConflicts(table);
             }
         }
     }
@@ -122,13 +129,59 @@ final class SqliteTriggerGuard {
                 "SELECT RAISE(ABORT, 'a local trigger changes a replicated column of another row')");
     }
 
+    /** Aborts a write before the ON CONFLICT clause of a constraint can act on it, unless another guard discards that write. */
+    private void guardConflicts(BoundTable bound) throws SQLException {
+        Table table = bound.getTable();
+        List<String> key = SqlText.getColumnNames(table, table.keyColumns());
+        List<String> writable = SqlText.getColumnNames(table, bound.getWritableColumns());
+        createTrigger(
+                bound,
+                "BEFORE INSERT",
+                "NOT " + formatIsOtherRow(bound, formatRow("new", key)),
+                formatConflictChecks(bound, ""));
+        createTrigger(
+                bound,
+                "BEFORE UPDATE",
+                "NOT (" + formatIsOtherRow(bound, formatRow("old", key)) + " AND " + formatChanged(writable) + ")",
+                formatConflictChecks(bound, " AND NOT (" + formatEach(key, "# IS old.#", " AND ") + ")"));
+    }
+
+    /** {@code otherRowCondition} excludes the written row from those that it may conflict with. */
+    private String formatConflictChecks(BoundTable table, String otherRowCondition) throws SQLException {
+        String tableName = table.getLocal().name().name();
+        List<String> checks = new ArrayList<>();
+        for (String column : SqlText.getColumnNames(table.getTable(), table.getWritableColumns())) {
+            if (table.getLocal().getColumn(column).notNull()) {
+                checks.add(formatAbort("NOT NULL constraint failed: " + tableName + "." + column) + " WHERE new."
+                        + SqlText.quoteName(column) + " IS NULL");
+            }
+        }
+        checks.addAll(session.queryList(
+                UNIQUE_CONSTRAINTS,
+                result -> formatAbort(UNIQUE_MESSAGE + result.getString(1)) + " FROM main." + table.getSqlName()
+                        + " WHERE " + result.getString(2) + otherRowCondition,
+                tableName));
+        return checks.isEmpty() ? "SELECT 1" : String.join("; ", checks);
+    }
+
+    private static String formatAbort(String message) {
+        return "SELECT RAISE(ABORT, " + new SqliteLocalValueSyntax().quoteLiteral(message) + ")";
+    }
+
+    private static String formatIsOtherRow(BoundTable table, String row) {
+        return FUNCTION_NAME + "(" + table.getIndex() + ", " + row + ")";
+    }
+
     private void createTrigger(BoundTable table, String event, String row, String condition, String body)
             throws SQLException {
+        createTrigger(table, event, "CASE WHEN " + formatIsOtherRow(table, row) + " THEN " + condition + " END", body);
+    }
+
+    private void createTrigger(BoundTable table, String event, String condition, String body) throws SQLException {
         String name = "_slicerelay_guard_" + triggerNames.size();
         triggerNames.add(name);
-        session.executeSql("CREATE TEMP TRIGGER " + name + " " + event + " ON main." + table.getSqlName()
-                + " WHEN CASE WHEN " + FUNCTION_NAME + "(" + table.getIndex() + ", " + row + ") THEN " + condition
-                + " END BEGIN " + body + "; END");
+        session.executeSql("CREATE TEMP TRIGGER " + name + " " + event + " ON main." + table.getSqlName() + " WHEN "
+                + condition + " BEGIN " + body + "; END");
     }
 
     private static String formatRow(String alias, List<String> key) {

@@ -17,14 +17,11 @@ import java.sql.SQLException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.sqlite.core.Codes;
 import org.sqlite.core.CoreStatement;
-import org.sqlite.core.DB;
 
 /** The storage class and form of each {@link ValueKind} in SQLite. */
 final class SqliteValueCodec extends ValueCodec {
-    private static final String NAN = "NaN";
+    static final String NAN = "NaN";
     private static final Pattern DECLARED_SCALE = Pattern.compile("numeric\\(\\d+,(\\d+)\\)");
     /** The powers of ten that a double holds exactly, so that a division by one is correctly rounded. */
     private static final double[] POWERS_OF_TEN = IntStream.rangeClosed(0, 22)
@@ -132,24 +129,9 @@ final class SqliteValueCodec extends ValueCodec {
         return scale >= 0 && scale < POWERS_OF_TEN.length;
     }
 
-    /** Equals {@link ResultSet#getObject}, which is several times slower because it wraps each text in a direct buffer. */
     @Override
-    public @Nullable Object readValue(ResultSet result, int resultColumn) throws SQLException {
-        return createValueSource(result).getValue(resultColumn - 1);
-    }
-
-    /** Returns a reader of the current row of {@code result}, which must not be used once that is closed. */
-    RowDecoder.ValueSource createValueSource(ResultSet result) throws SQLException {
-        CoreStatement query = (CoreStatement) result.getStatement();
-        DB database = query.getDatabase();
-        long statement = query.pointer.safeRunLong((_, pointer) -> pointer);
-        return index -> switch (database.column_type(statement, index)) {
-            case Codes.SQLITE_INTEGER -> database.column_long(statement, index);
-            case Codes.SQLITE_FLOAT -> database.column_double(statement, index);
-            case Codes.SQLITE_TEXT -> new String(database.column_blob(statement, index), encoding);
-            case Codes.SQLITE_BLOB -> database.column_blob(statement, index);
-            default -> null;
-        };
+    public RowDecoder.ValueSource createValueSource(ResultSet result) throws SQLException {
+        return new SqliteValueSource((CoreStatement) result.getStatement(), encoding);
     }
 
     @Override
@@ -212,7 +194,7 @@ final class SqliteValueCodec extends ValueCodec {
         return parsed;
     }
 
-    private static void requireValid(Column column, boolean valid) {
+    static void requireValid(Column column, boolean valid) {
         if (!valid) {
             throw new MalformedDataException(
                     "stored value of column " + column.name() + " is not a " + column.sqlType());

@@ -61,7 +61,7 @@ final class TableStatements {
 
     /**
      * A table's own ON CONFLICT clause is overridden, since REPLACE would delete other rows. The override also replaces the
-     * policy of each statement in the table's triggers, so other tables get it only if {@code alwaysAborting}.
+     * policy of each statement in the table's triggers, so a table with triggers has a guard of {@link SqliteTriggerGuard} instead.
      */
     TableStatements(BoundTable bound, String sqlName, boolean alwaysAborting) {
         table = bound.getTable();
@@ -71,7 +71,16 @@ final class TableStatements {
                 .toList();
         this.sqlName = sqlName;
         writableColumns = bound.getWritableColumns();
-        conflictPolicy = alwaysAborting || hasConflictClause(bound.getLocal()) ? " OR ABORT" : "";
+        conflictPolicy = alwaysAborting
+                        || (hasConflictClause(bound.getLocal())
+                                && !bound.getLocal().hasTriggers())
+                ? " OR ABORT"
+                : "";
+    }
+
+    /** Returns the text that follows the keyword INSERT or UPDATE. */
+    String getConflictPolicy() {
+        return conflictPolicy;
     }
 
     static boolean hasConflictClause(LocalTable table) {

@@ -36,6 +36,9 @@ CREATE TABLE dependency (value BLOB, change_id INTEGER, PRIMARY KEY (value, chan
 -- The indexes of CaseFoldedSearch: for each case-folded value of a table, one row that has it.
 CREATE TABLE folded_value (index_id INTEGER, value BLOB, row_key BLOB NOT NULL, PRIMARY KEY (index_id, value)) WITHOUT ROWID;
 
+-- The rows that the current transaction has inserted without one of their saved local values.
+CREATE TABLE unrestored_row (table_index INTEGER, row_key BLOB, PRIMARY KEY (table_index, row_key)) WITHOUT ROWID;
+
 -- The changes to delete from the exception table.
 CREATE TABLE removal (change_id INTEGER PRIMARY KEY, table_index INTEGER NOT NULL);
 

@@ -197,6 +197,24 @@ class ForeignKeyActionTest extends OfficeTestBase {
         assertThat(office.queryRows("SELECT id FROM item")).containsExactly("2");
     }
 
+    @Test
+    void appliesOtherRowsIfALookupCannotConvertAValue() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES);
+        office.setSchema(TestSchemas.parseSchema(
+                "item: id bigint; code text unique", "label: id bigint; code text > item.code"));
+        office.executeSql(
+                "CREATE TABLE item (id bigint PRIMARY KEY, code text UNIQUE)",
+                "CREATE TABLE color (code integer PRIMARY KEY)",
+                "INSERT INTO color VALUES (1)",
+                "CREATE TABLE label (id bigint PRIMARY KEY, code integer REFERENCES color)");
+        office.deliverChanges("+item|1|1", "+item|2|x", "+item|3|y", "+label|1|1", "+label|2|x");
+
+        office.deliverChanges("-item|3");
+
+        assertThat(office.queryRows("SELECT id FROM item ORDER BY id")).containsExactly("1", "2");
+        assertThat(office.listExceptions()).containsExactly("PARKED label|2");
+    }
+
     private void deliverItems() {
         office.deliverChanges("+item|1|A    |a", "+item|2|B    |b");
     }

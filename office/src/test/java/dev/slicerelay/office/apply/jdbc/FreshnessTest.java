@@ -41,4 +41,17 @@ class FreshnessTest extends OfficeTestBase {
 
         assertThat(office.getDatabase().getReport().auditRequested()).isTrue();
     }
+
+    @Test
+    void doesNotHideAnEditAfterAnUnchangedTime() throws SQLException {
+        office.deliverChanges("+kind|1|tools|null");
+        auditOffice();
+        office.getDatabase().storeFreshness(TIME);
+        office.getDatabase().storeFreshness(TIME);
+
+        office.executeSql("UPDATE kind SET name = 'edited'");
+        office.getDatabase().getReport();
+
+        assertThat(office.getDatabase().getReport().auditRequested()).isTrue();
+    }
 }

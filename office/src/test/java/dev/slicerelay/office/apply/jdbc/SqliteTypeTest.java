@@ -46,6 +46,29 @@ class SqliteTypeTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "double precision,'',2.5",
+        "real,'',2.5",
+        "bigint,'',7",
+        "bigint,ANY,7",
+        "decimal,'',2.5",
+        "'numeric(10,2)','',2.5",
+        "text,'',7"
+    })
+    void repairsAValueOfAnotherStorageClass(String type, String localType, String value) throws SQLException {
+        setTable("item: id bigint; amount " + type);
+        office.executeSql("CREATE TABLE item (id INTEGER PRIMARY KEY, amount " + localType
+                + (localType.isEmpty() ? ")" : ") STRICT"));
+        office.reconcileRows("item|1|" + value);
+        List<String> expected = office.queryRows("SELECT quote(amount) FROM item");
+
+        office.executeSql("UPDATE item SET amount = " + (type.equals("text") ? value : "'" + value + "'"));
+
+        assertThat(office.reconcileRows("item|1|" + value)).isEqualTo(1);
+        assertThat(office.queryRows("SELECT quote(amount) FROM item")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT 1",
