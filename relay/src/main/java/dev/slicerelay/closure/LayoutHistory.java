@@ -1,10 +1,13 @@
 package dev.slicerelay.closure;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
+import dev.slicerelay.model.UserType;
 import dev.slicerelay.store.memory.PagedMemory;
 import dev.slicerelay.store.memory.Scalar;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * When the columns of one table last changed, and which offices can repeat those changes themselves.
@@ -13,12 +16,13 @@ import java.util.Objects;
  * widens, and gives any other its initial value.
  * The copy that follows corrects them with ordinary row versions. An office migrates in one step from the
  * schema of its position. If that gives the values of the successive conversions, the later row versions make it exact.
- * It may not in two cases, and the office must then be compared:
+ * It may not in three cases, and the office must then be compared:
  *
  * <ul>
  *   <li>It missed a removal and an addition, in any order. The office may match the two columns by id or name, and keep
  *       values that the store has lost. Any other change of type is both.
  *   <li>It missed an addition, and the column's initial value has changed since.
+ *   <li>It missed that a column lost an enum label, as by a rename. The office may rename the label in the rows that it holds.
  * </ul>
  */
 final class LayoutHistory {
@@ -58,7 +62,13 @@ final class LayoutHistory {
                 if (!Objects.equals(
                         previous.columns().get(sourceColumns[column]).initialValue(),
                         next.columns().get(column).initialValue())) {
-                    comparisonHorizon.set(additionHorizon.get());
+                    comparisonHorizon.set(Math.max(comparisonHorizon.get(), additionHorizon.get()));
+                }
+                if (!getLabels(next.columns().get(column))
+                        .containsAll(getLabels(previous.columns().get(sourceColumns[column])))) {
+                    comparisonHorizon.set(horizon);
+                    // Otherwise a connected office would get the change set.
+                    conversionHorizon.set(horizon);
                 }
             }
         }
@@ -72,5 +82,11 @@ final class LayoutHistory {
         if (!next.hasSameLayout(previous)) {
             conversionHorizon.set(horizon);
         }
+    }
+
+    private static Set<UserType.Label> getLabels(Column column) {
+        return column.userType() == null
+                ? Set.of()
+                : Set.copyOf(column.userType().labels());
     }
 }

@@ -80,6 +80,23 @@ class OfficeTypesTest {
     }
 
     @Test
+    void localValuesFollowLabelsWhoseTextIsReused() {
+        startOffices();
+        database.execute("CREATE TABLE memo AS SELECT 'high'::priority AS level");
+        fixture.commitSql("UPDATE ticket SET urgency = 'low' WHERE id = 2");
+        fixture.awaitExactSlices();
+
+        // Ticket 2 has the same text before and after, so only a comparison finds that the office has renamed it.
+        changeSource("""
+                ALTER TYPE priority RENAME VALUE 'high' TO 'top';
+                ALTER TYPE priority RENAME VALUE 'normal' TO 'high';
+                UPDATE ticket SET priority = 'high' WHERE id = 2""");
+        changeSource("ALTER TABLE ticket ADD escalation priority NOT NULL DEFAULT 'top'");
+
+        assertThat(database.queryRows("SELECT level::text FROM memo")).containsExactly("top");
+    }
+
+    @Test
     void usesInstalledExtensionsAndKeepsALocalTypeOfTheSameName() {
         database.execute("CREATE EXTENSION citext; CREATE TYPE priority AS ENUM ('local')");
         startOffices();

@@ -98,7 +98,7 @@ public abstract class SchemaStatements {
                         + SqlText.quoteName(column) + " = " + expression));
     }
 
-    protected abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
+    public abstract void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException;
 
     /** Shows open transactions the current rows of {@code tables}, if they would otherwise see old rows in a new schema. */
     public void exposeRows(List<TableName> tables) throws SQLException {}

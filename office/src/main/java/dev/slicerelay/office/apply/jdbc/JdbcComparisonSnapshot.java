@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Row;
 import dev.slicerelay.model.RowReader;
@@ -14,6 +15,7 @@ import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Backend;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.migration.SchemaMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.StateTables;
@@ -26,6 +28,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
     private @Nullable LocalCatalog catalog;
     private @Nullable SchemaMapping schemaMapping;
     private @Nullable List<DiscardedRows> discardedRows;
+    private final BinaryOperator<String> renamedValues;
     private long storedRowCount;
     /** Whether the scan is looking for orphans and has found none. */
     private boolean orphanFree;
@@ -71,6 +75,7 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
                             stateTables.readLocalSchema(),
                             stored.tables().size(),
                             schema);
+            renamedValues = reader.getUserTypes().predictRenames(this.stored == null ? schema : this.stored, schema);
             storedRowCount = sameSchema ? stateTables.countRetiredRows(schema) : 0;
         } catch (SQLException e) {
             reader.close();
@@ -154,7 +159,10 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
         long[] rowCount = new long[1];
         ValueCodec codec = reader.getRowStatements().getCodec();
         String sql = "SELECT "
-                + SqlText.joinEach(mapping.columns(), ", ", column -> column.formatOutput(codec))
+                + SqlText.joinEach(
+                        mapping.columns(),
+                        ", ",
+                        column -> followRenamedLabels(mapping, column).formatOutput(codec))
                 + " FROM " + mapping.local().name().toSql();
         reader.getRowStatements().scanImages(schema, table, sql, image -> {
             requireOpen();
@@ -168,6 +176,15 @@ final class JdbcComparisonSnapshot implements OfficeDatabase.ComparisonSnapshot 
             }
         });
         return rowCount[0];
+    }
+
+    private ColumnMapping followRenamedLabels(TableMapping mapping, ColumnMapping column) {
+        Column previous = column.previous();
+        if (previous == null || column.retyped() || !column.expression().equals(SqlText.quoteName(previous.name()))) {
+            return column;
+        }
+        String localType = mapping.local().getColumn(previous.name()).type();
+        return new ColumnMapping(column.column(), previous, renamedValues.apply(previous.name(), localType), false);
     }
 
     private boolean isOrphanFree(TableName table) throws SQLException {

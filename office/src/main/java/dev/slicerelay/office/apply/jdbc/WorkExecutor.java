@@ -14,6 +14,7 @@ import dev.slicerelay.office.apply.rows.ChangeWriter;
 import dev.slicerelay.office.apply.rows.ExceptionMigration;
 import dev.slicerelay.office.apply.rows.OrphanEvictor;
 import dev.slicerelay.office.apply.rows.OrphanTable;
+import dev.slicerelay.office.apply.rows.OutdatedLabels;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.StateTables;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
@@ -182,7 +183,7 @@ final class WorkExecutor {
         boolean sameSchema = work.schema().equals(storedSchema);
         BoundSchema bound = migration.prepareTables();
         if (!sameSchema) {
-            dialect.getUserTypes().renameLabels();
+            dialect.getUserTypes().renameLabels(bound);
         }
         if (migration.hasChangedCatalog()) {
             catalogVersion = dialect.readCatalogVersion();
@@ -210,6 +211,10 @@ final class WorkExecutor {
                     .evictOrphans(migration.getUnconvertedValues());
         }
         finishChanges(applier);
+        if (!sameSchema) {
+            new OutdatedLabels(dialect, state.pending(), writer)
+                    .renameLabels(work.previous().schema(), bound);
+        }
         migration.finishTables();
         migration.getUnconvertedValues().saveEntries(dialect, bound, state.pending(), writer);
         mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);

@@ -1,6 +1,7 @@
 package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
 import dev.slicerelay.model.Table;
@@ -9,12 +10,13 @@ import dev.slicerelay.model.UserType;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +28,8 @@ import java.util.stream.Collectors;
  * Prepares the office's enums for a migration. PostgreSQL cannot use a label in the transaction that adds it, so labels are added
  * in an earlier one, where they change no row.
  *
- * <p>To the relay, a renamed label is a change of each row that has it. The office may also rename it in place if the relay is
- * certain to overwrite all those rows: if the old text is no longer a valid value, and is in no key. Local values and views then
- * follow. Otherwise the new text is added, and {@link PostgresUserTypes} later replaces the type to remove the old one.
+ * <p>The migration's transaction makes the {@link InPlaceRenames}. For any other rename the new text is added, the relay sends
+ * the rows that have it, and {@link PostgresUserTypes} later replaces the type to remove the old one.
  */
 final class EnumMigration {
     private final Dialect dialect;
@@ -37,8 +38,6 @@ final class EnumMigration {
     private final Schema next;
     /** The source's enums whose values each local type must accept, by the SQL name of that type. */
     private final Map<String, Set<UserType>> typesByLocalName = new HashMap<>();
-    /** The SQL names of the local types that are in a key or a foreign key. */
-    private final Set<String> comparedTypes = new HashSet<>();
 
     EnumMigration(Dialect dialect, Schema stored, Schema next) {
         this.dialect = dialect;
@@ -47,16 +46,20 @@ final class EnumMigration {
         enums = new LocalEnums(dialect);
     }
 
-    /** Returns the statements that rename labels, which the migration's transaction must run. */
-    List<String> prepareEnums() throws SQLException {
+    /** Returns {@code renamesByType}, with the renames of the labels that it has added under a temporary text. */
+    Map<String, LabelRenames> prepareEnums(Map<String, LabelRenames> renamesByType) throws SQLException {
         Map<TableName, UserType> storedEnums = LocalEnums.listSourceEnums(stored);
         Map<TableName, UserType> nextEnums = LocalEnums.listSourceEnums(next);
+        Map<Long, LabelRenames> renamesByTypeId = new HashMap<>();
+        for (Map.Entry<String, LabelRenames> entry : renamesByType.entrySet()) {
+            renamesByTypeId.put(readTypeId(entry.getKey()), entry.getValue());
+        }
         followNames(storedEnums.values(), nextEnums.values());
         if (nextEnums.isEmpty()) {
-            return List.of();
+            return Map.of();
         }
 
-        dialect.getSession().executeScript("postgres/enum-table");
+        PostgresSchemaStatements.createStateObjects(dialect.getSession(), "postgres/enum-table");
         Set<TableName> existingNames = enums.readEnums().keySet();
         for (Map.Entry<TableName, UserType> entry : nextEnums.entrySet()) {
             if (!existingNames.contains(entry.getKey())) {
@@ -65,17 +68,22 @@ final class EnumMigration {
         }
 
         recordStoredColumns();
-        List<String> renames = new ArrayList<>();
+        Map<String, LabelRenames> renames = new HashMap<>();
         for (LocalEnums.LocalEnum local : enums.readEnums().values()) {
             Set<UserType> types = new LinkedHashSet<>();
             Optional.ofNullable(nextEnums.get(local.sourceName())).ifPresent(types::add);
             types.addAll(typesByLocalName.getOrDefault(local.sqlName(), Set.of()));
-            Map<String, String> oldTexts = findRenamedLabels(local, storedEnums.values(), types);
-            addLabels(local, types, oldTexts);
-            oldTexts.forEach((text, oldText) -> renames.add("ALTER TYPE " + local.sqlName() + " RENAME VALUE "
-                    + quoteLabel(oldText) + " TO " + quoteLabel(text)));
+            LabelRenames localRenames = addLabels(
+                    local, types, renamesByTypeId.getOrDefault(readTypeId(local.sqlName()), LabelRenames.NONE));
+            if (!localRenames.isEmpty()) {
+                renames.put(local.sqlName(), localRenames);
+            }
         }
         return renames;
+    }
+
+    private long readTypeId(String sqlName) throws SQLException {
+        return dialect.getSession().queryLong("SELECT ?::regtype::oid", sqlName);
     }
 
     /** Follows the renames of enums, and releases the names that tables take. */
@@ -113,14 +121,7 @@ final class EnumMigration {
             Table previous = stored.getTable(previousIndex);
             LocalTable local = catalog.findTable(dialect.getTableName(previous));
             int nextIndex = diff.getNextIndex(previousIndex);
-            if (local == null) {
-                continue;
-            }
-
-            for (int column : stored.listComparedColumns(previousIndex)) {
-                comparedTypes.add(getElementType(local, previous.columns().get(column)));
-            }
-            if (nextIndex == SchemaDiff.ABSENT) {
+            if (local == null || nextIndex == SchemaDiff.ABSENT) {
                 continue;
             }
 
@@ -134,50 +135,35 @@ final class EnumMigration {
                     typesByLocalName
                             .computeIfAbsent(localType, _ -> new LinkedHashSet<>())
                             .add(type);
-                    if (next.listComparedColumns(nextIndex).contains(column)) {
-                        comparedTypes.add(localType);
-                    }
                 }
             }
         }
     }
 
-    private static String getElementType(LocalTable table, Column column) {
+    static String getElementType(LocalTable table, Column column) {
         return table.findColumn(column.name())
                 .map(local -> PostgresUserTypes.getElementType(local.type()))
                 .orElse("");
     }
 
-    /** Returns the old text of each label that can be renamed in place, by its new text. */
-    private Map<String, String> findRenamedLabels(
-            LocalEnums.LocalEnum local, Collection<UserType> storedEnums, Set<UserType> types) {
-        Map<String, String> oldTexts = new HashMap<>();
-        if (stored.catalogId() != next.catalogId() || comparedTypes.contains(local.sqlName())) {
-            return oldTexts;
-        }
-
-        Map<Long, String> textsById = new HashMap<>();
-        types.forEach(type -> type.labels().forEach(label -> textsById.put(label.id(), label.text())));
-        Set<String> obsoleteTexts = new HashSet<>(local.labels());
-        textsById.values().forEach(obsoleteTexts::remove);
-        storedEnums.stream().flatMap(type -> type.labels().stream()).forEach(label -> {
-            String text = textsById.get(label.id());
-            if (text != null && !local.labels().contains(text) && obsoleteTexts.remove(label.text())) {
-                oldTexts.put(text, label.text());
-            }
-        });
-        return oldTexts;
-    }
-
-    /** Adds each missing label after its predecessor. If the database refuses one, it also refuses the rows that have it. */
-    private void addLabels(LocalEnums.LocalEnum local, Set<UserType> types, Map<String, String> oldTexts)
+    /**
+     * Adds each missing label after its predecessor. If the database refuses one, it also refuses the rows that have it. A label
+     * whose text one of {@code renames} has yet to release gets a temporary one. Returns the renames that are then needed.
+     */
+    private LabelRenames addLabels(LocalEnums.LocalEnum local, Set<UserType> types, LabelRenames renames)
             throws SQLException {
         Set<String> labels = new HashSet<>(local.labels());
+        Map<String, String> oldTexts =
+                new LinkedHashMap<>(renames.invertRenames().newTexts());
         for (UserType type : types) {
             String position = local.labels().isEmpty()
                     ? ""
                     : " BEFORE " + quoteLabel(local.labels().getFirst());
-            for (String text : type.getLabelTexts()) {
+            for (UserType.Label sourceLabel : type.labels()) {
+                String text = sourceLabel.text();
+                if (renames.newTexts().containsKey(text)) {
+                    oldTexts.putIfAbsent(text, SqlText.OWN_PREFIX + "added_" + sourceLabel.id());
+                }
                 String label = oldTexts.getOrDefault(text, text);
                 String sql = "ALTER TYPE " + local.sqlName() + " ADD VALUE " + quoteLabel(label) + position;
                 if (labels.contains(label)
@@ -190,6 +176,7 @@ final class EnumMigration {
                 }
             }
         }
+        return new LabelRenames(oldTexts).invertRenames();
     }
 
     private String quoteLabel(String label) {

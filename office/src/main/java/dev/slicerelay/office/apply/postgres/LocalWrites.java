@@ -25,7 +25,7 @@ final class LocalWrites implements WriteMonitor {
     private void installTable() throws SQLException {
         if (session.hasRows(
                 "SELECT 1 WHERE to_regclass('_slicerelay_local_write') IS NULL OR to_regproc('_slicerelay_notify') IS NULL")) {
-            session.executeScript("postgres/notify-function");
+            PostgresSchemaStatements.createStateObjects(session, "postgres/notify-function");
         }
     }
 

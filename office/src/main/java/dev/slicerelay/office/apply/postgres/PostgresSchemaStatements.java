@@ -49,6 +49,19 @@ final class PostgresSchemaStatements extends SchemaStatements {
         }
     }
 
+    /**
+     * Runs the script {@code resource} in the schema of {@code _slicerelay_state}. A schema that has since been created may precede
+     * it in the search path, and IF NOT EXISTS would create an empty duplicate there.
+     */
+    static void createStateObjects(SqlSession session, String resource) throws SQLException {
+        String searchPath = session.queryList("SHOW search_path", result -> result.getString(1))
+                .getFirst();
+        session.executeSql("SELECT set_config('search_path', relnamespace::regnamespace::text, true)"
+                + " FROM pg_class WHERE oid = '_slicerelay_state'::regclass");
+        session.executeScript(resource);
+        session.hasRows("SELECT set_config('search_path', ?, true)", searchPath);
+    }
+
     @Override
     public boolean isSourceTable(TableName table, long catalogId) throws SQLException {
         return session.hasRows(
@@ -115,7 +128,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    protected void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException {
+    public void runWithoutTriggers(TableName table, SqlSession.SqlAction action) throws SQLException {
         runDeferredChecks();
         new TableRewrite(dialect).runWithoutTriggers(table, () -> {
             action.run();
@@ -152,7 +165,17 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void addColumn(TableName table, Column column) throws SQLException {
-        super.addColumn(table, column);
+        if (column.userType() == null || column.initialValue() == null) {
+            super.addColumn(table, column);
+        } else if (dialect.getTransactions()
+                        .runInSavepoint(() -> alterTable(
+                                table,
+                                "ADD COLUMN " + SqlText.quoteName(column.name()) + " " + getColumnType(column)
+                                        + " DEFAULT " + userTypes.formatInitialValue(column)))
+                != null) {
+            // The local enum lacks the label. A later conversion gives the column its type.
+            super.addColumn(table, column.withUserType(null));
+        }
         alterTable(table, "ALTER COLUMN " + SqlText.quoteName(column.name()) + " DROP DEFAULT");
     }
 
@@ -298,7 +321,7 @@ final class PostgresSchemaStatements extends SchemaStatements {
         if (!session.hasRows(
                 "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgname = '_slicerelay_notify'",
                 table.toSql())) {
-            session.executeScript("postgres/notify-function");
+            createStateObjects(session, "postgres/notify-function");
             session.executeSql(SqlText.loadResource("postgres/notify-trigger").replace("%s", table.toSql()));
             alterTable(table, "ENABLE ALWAYS TRIGGER _slicerelay_notify");
         }

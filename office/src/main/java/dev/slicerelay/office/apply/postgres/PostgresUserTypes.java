@@ -1,10 +1,12 @@
 package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.UserType;
 import dev.slicerelay.model.Warning;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +42,8 @@ final class PostgresUserTypes implements UserTypes {
     /** The SQL name of each installed extension type. */
     private Map<ExtensionType, String> extensionTypes = Map.of();
 
-    private List<String> labelRenames = List.of();
+    /** The renames of the prepared migration, by the SQL name of the local enum. */
+    private Map<String, LabelRenames> labelRenames = Map.of();
     /** The schema of the last attempt to convert columns. */
     private @Nullable Schema attemptedSchema;
 
@@ -77,7 +81,8 @@ final class PostgresUserTypes implements UserTypes {
 
     @Override
     public void prepareTypes(Schema stored, Schema next) throws SQLException {
-        labelRenames = new EnumMigration(dialect, stored, next).prepareEnums();
+        labelRenames = new EnumMigration(dialect, stored, next)
+                .prepareEnums(new InPlaceRenames(dialect, stored, next).selectRenames());
         enums = new LocalEnums(dialect).readEnums();
         extensionTypes = readExtensionTypes();
         attemptedSchema = null;
@@ -85,10 +90,70 @@ final class PostgresUserTypes implements UserTypes {
     }
 
     @Override
-    public void renameLabels() throws SQLException {
-        for (String sql : labelRenames) {
-            dialect.getTransactions().runInSavepoint(() -> dialect.getSession().executeSql(sql));
+    public void renameLabels(BoundSchema schema) throws SQLException {
+        if (labelRenames.isEmpty()) {
+            return;
         }
+        for (Map.Entry<String, LabelRenames> entry : labelRenames.entrySet()) {
+            for (Map.Entry<String, String> step : listRenameSteps(entry.getValue())) {
+                dialect.getSession()
+                        .executeSql("ALTER TYPE " + entry.getKey() + " RENAME VALUE " + quoteLabel(step.getKey())
+                                + " TO " + quoteLabel(step.getValue()));
+            }
+        }
+        SavedLabels savedLabels = new SavedLabels(dialect, labelRenames);
+        for (Table table : schema.getSchema().tables()) {
+            savedLabels.renameEntries(table, schema.getCatalog().getTable(dialect.getTableName(table)));
+        }
+    }
+
+    /** Returns successive renames through temporary texts, since labels may have swapped theirs. */
+    private static List<Map.Entry<String, String>> listRenameSteps(LabelRenames renames) {
+        List<Map.Entry<String, String>> steps = new ArrayList<>();
+        renames.newTexts().forEach((oldText, text) -> {
+            String temporary = SqlText.OWN_PREFIX + "renamed_" + steps.size();
+            steps.addFirst(Map.entry(oldText, temporary));
+            steps.addLast(Map.entry(temporary, text));
+        });
+        return steps;
+    }
+
+    @Override
+    public boolean hasRenamedLabels(String localType) {
+        return labelRenames.containsKey(getElementType(localType));
+    }
+
+    @Override
+    public BinaryOperator<String> predictRenames(Schema stored, Schema next) throws SQLException {
+        Map<String, LabelRenames> renamesByType = new InPlaceRenames(dialect, stored, next).selectRenames();
+        return (name, localType) -> {
+            LabelRenames renames = renamesByType.get(getElementType(localType));
+            if (renames == null) {
+                return SqlText.quoteName(name);
+            }
+            boolean isArray = localType.endsWith("[]");
+            String array =
+                    isArray ? SqlText.quoteName(name) + "::text[]" : "ARRAY[" + SqlText.quoteName(name) + "::text]";
+            for (Map.Entry<String, String> step : listRenameSteps(renames)) {
+                array = "array_replace(" + array + ", " + quoteLabel(step.getKey()) + ", " + quoteLabel(step.getValue())
+                        + ")";
+            }
+            return isArray ? array : "(" + array + ")[1]";
+        };
+    }
+
+    /** Returns the constant that is the initial value of {@code column} once {@link #renameLabels} has run. */
+    String formatInitialValue(Column column) {
+        String type = getColumnType(column);
+        String text = labelRenames
+                .getOrDefault(getElementType(type), LabelRenames.NONE)
+                .invertRenames()
+                .convertValue(Objects.requireNonNull(column.initialValue()), type.endsWith("[]"));
+        return "CAST(" + quoteLabel(text) + " AS " + type + ")";
+    }
+
+    private String quoteLabel(String label) {
+        return dialect.getLocalValueSyntax().quoteLiteral(label);
     }
 
     @Override

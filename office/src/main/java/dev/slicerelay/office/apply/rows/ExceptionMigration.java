@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.rows;
 
+import dev.slicerelay.model.LabelRenames;
 import dev.slicerelay.model.RowReader;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
@@ -13,7 +14,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Converts exceptions to another schema as the relay converts its rows, so that a schema change needs no comparison. It discards
- * those of a table whose change is not {@link TableDiff#isPredictable predictable}, because the relay compares that table.
+ * those of a table whose change is not {@link TableDiff#isPredictable predictable} or renames an enum label, because
+ * the relay compares that table.
  */
 public final class ExceptionMigration {
     private final StateTables stateTables;
@@ -37,6 +39,8 @@ public final class ExceptionMigration {
             if (table != SchemaDiff.ABSENT
                     && (storedTable < replicatedCount
                             ? diff.getTable(table).isPredictable()
+                                    && LabelRenames.listByColumn(stored, next, diff, table)
+                                            .isEmpty()
                             : diff.getTable(table).keepsKey())) {
                 keptTables.put(storedTable, table);
             }

@@ -21,7 +21,9 @@ final class SqliteConversions {
         String timestamp = "iif(" + value + " GLOB " + ISO_DATE_PATTERN + ", " + value + ", NULL)";
         String converted = switch (to.kind()) {
             case INTEGER ->
-                "iif(typeof(" + number + ") = 'real', CAST(round(" + number + ") AS INTEGER), " + number + ")";
+                // CAST would replace a number outside the 64-bit range by the nearest limit.
+                "iif(typeof(" + number + ") = 'real', iif(abs(" + number + ") < 9223372036854775807, CAST(round("
+                        + number + ") AS INTEGER), NULL), " + number + ")";
             case BOOLEAN ->
                 "CASE WHEN lower(" + value + ") IN ('t', 'true', 'y', 'yes', 'on') THEN 1 WHEN lower(" + value
                         + ") IN ('f', 'false', 'n', 'no', 'off') THEN 0 ELSE " + number + " <> 0 END";

@@ -77,12 +77,33 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
-        runDespiteInvalidObjects(() -> alterTable(from, "RENAME TO " + to.toSql()));
+        runRename(() -> alterTable(from, "RENAME TO " + to.toSql()));
     }
 
     @Override
     public void renameColumn(TableName table, String from, String to) throws SQLException {
-        runDespiteInvalidObjects(() -> super.renameColumn(table, from, to));
+        runRename(() -> super.renameColumn(table, from, to));
+    }
+
+    /** Runs {@code rename}, and makes the views and triggers follow that this connection cannot resolve. */
+    private void runRename(SqlAction rename) throws SQLException {
+        PlaceholderCollations.runWithCollations(session, () -> {
+            if (dialect.getTransactions().runInSavepoint(rename) == null) {
+                return;
+            }
+            Map<RenameProbe.SchemaObject, String> definitions =
+                    new RenameProbe(dialect, rename).readRenamedDefinitions();
+            runDespiteInvalidObjects(rename);
+            editSchema(() -> {
+                for (Map.Entry<RenameProbe.SchemaObject, String> entry : definitions.entrySet()) {
+                    session.executeUpdate(
+                            "UPDATE sqlite_schema SET sql = ? WHERE type = ? AND name = ?",
+                            entry.getValue(),
+                            entry.getKey().type(),
+                            entry.getKey().name());
+                }
+            });
+        });
     }
 
     /** ALTER TABLE fails on any invalid view or trigger, even an unrelated one, unless the schema is writable. */
@@ -256,7 +277,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
             session.executeSql("DROP INDEX " + SqlText.quoteName(index));
         }
         List<String> quotedStringObjects = listObjectsWithQuotedStrings();
-        super.dropColumn(table, columnName);
+        PlaceholderCollations.runWithCollations(session, () -> super.dropColumn(table, columnName));
         for (String object : listObjectsWithQuotedStrings()) {
             if (!quotedStringObjects.contains(object)) {
                 throw new RejectedWriteException(object + " uses the column");
@@ -313,7 +334,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
-    protected void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
+    public void runWithoutTriggers(TableName table, SqlAction action) throws SQLException {
         List<Map.Entry<String, String>> triggers = session.queryList(
                 "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE ORDER BY rowid",
                 result -> Map.entry(result.getString(1), result.getString(2)),
@@ -366,10 +387,7 @@ final class SqliteSchemaStatements extends SchemaStatements {
     private void writeDefinitions(Map<TableName, SqliteTableDefinition> definitions) throws SQLException {
         editSchema(() -> {
             for (Map.Entry<TableName, SqliteTableDefinition> entry : definitions.entrySet()) {
-                // Compiling the statement proves that the edited text is valid before it is stored.
-                session.getConnection()
-                        .prepareStatement(entry.getValue().formatStatement(REBUILT_TABLE))
-                        .close();
+                requireValidDefinition(entry.getValue());
                 session.executeUpdate(
                         "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
                         entry.getValue().formatStatement(entry.getKey()),
@@ -378,7 +396,20 @@ final class SqliteSchemaStatements extends SchemaStatements {
         });
     }
 
-    private void editSchema(SqlAction edit) throws SQLException {
+    /** Compiles an edited definition before it is stored. SQLite loads one that names the application's functions or collations. */
+    private void requireValidDefinition(SqliteTableDefinition definition) throws SQLException {
+        try {
+            session.getConnection()
+                    .prepareStatement(definition.formatStatement(REBUILT_TABLE))
+                    .close();
+        } catch (SQLException e) {
+            if (!dialect.describeError(e).matches("(?s)no such (collation sequence|function): .*")) {
+                throw e;
+            }
+        }
+    }
+
+    void editSchema(SqlAction edit) throws SQLException {
         long version = dialect.readCatalogVersion();
         runWithPragma("writable_schema", edit);
         // RESET clears the flag that makes a rollback discard the parsed schema, and a new version sets it.
@@ -398,8 +429,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
         }
     }
 
-    /** Keeps rowids, by which a full-text index or a local table may refer to rows. */
     private void rebuildTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
+            throws SQLException {
+        PlaceholderCollations.runWithCollations(session, () -> replaceTable(table, definition, expressionOf));
+    }
+
+    /** Keeps rowids, by which a full-text index or a local table may refer to rows. */
+    private void replaceTable(TableName table, SqliteTableDefinition definition, UnaryOperator<String> expressionOf)
             throws SQLException {
         List<String> indexesAndTriggers = session.queryList(
                 "SELECT sql FROM sqlite_schema WHERE type <> 'table' AND tbl_name = ? COLLATE NOCASE AND sql NOTNULL ORDER BY rowid",
@@ -418,7 +454,8 @@ final class SqliteSchemaStatements extends SchemaStatements {
                         + " FROM " + table.toSql()));
         session.executeSql("DROP TABLE " + table.toSql());
         // The legacy rename does not fail on the views and triggers that name the table that was just dropped.
-        runWithPragma("legacy_alter_table", () -> alterTable(REBUILT_TABLE, "RENAME TO " + table.toSql()));
+        runDespiteInvalidObjects(() ->
+                runWithPragma("legacy_alter_table", () -> alterTable(REBUILT_TABLE, "RENAME TO " + table.toSql())));
         for (String sql : indexesAndTriggers) {
             session.executeSql(sql);
         }

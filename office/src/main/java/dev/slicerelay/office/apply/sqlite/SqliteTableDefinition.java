@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -149,18 +150,43 @@ public final class SqliteTableDefinition {
         elements.removeIf(List::isEmpty);
     }
 
-    /** Removes the column's DEFAULT if that is its last constraint, as in a column that a migration added. */
+    /** Removes each DEFAULT clause of the column, with its constraint name. */
     void removeDefault(String columnName) {
         List<String> tokens = findColumn(columnName);
-        int start = findKeyword(tokens, "DEFAULT");
-        if (start > 0
-                && findKeyword(tokens, "REFERENCES") < 0
-                && tokens.stream()
-                        .skip(start + 1L)
-                        .map(SqliteTableDefinition::toKeyword)
-                        .noneMatch(COLUMN_CONSTRAINT_KEYWORDS::contains)) {
-            tokens.subList(start, tokens.size()).clear();
+        for (int start = tokens.size() - 2; start > 0; start--) {
+            // A foreign key may have the action SET DEFAULT.
+            if (toKeyword(tokens.get(start)).equals("DEFAULT")
+                    && !toKeyword(tokens.get(start - 1)).equals("SET")) {
+                int end = findNextConstraint(tokens, start + 1);
+                if (start > 2 && toKeyword(tokens.get(start - 2)).equals("CONSTRAINT")) {
+                    start -= 2;
+                }
+                tokens.subList(start, end).clear();
+                tokens.add(start, " ");
+            }
         }
+    }
+
+    /** Returns the index of the constraint after the value at {@code valueIndex}, or the number of tokens. */
+    private static int findNextConstraint(List<String> tokens, int valueIndex) {
+        int depth = 0;
+        for (int index = valueIndex; index < tokens.size(); index++) {
+            String keyword = toKeyword(tokens.get(index));
+            if (depth == 0 && index > valueIndex && COLUMN_CONSTRAINT_KEYWORDS.contains(keyword)) {
+                return index;
+            }
+            depth += keyword.equals("(") ? 1 : keyword.equals(")") ? -1 : 0;
+        }
+        return tokens.size();
+    }
+
+    /** Returns the collations that any {@code statement} names. */
+    static List<String> listCollations(String statement) {
+        List<String> tokens = splitTokens(statement);
+        return IntStream.range(1, tokens.size())
+                .filter(index -> toKeyword(tokens.get(index - 1)).equals("COLLATE"))
+                .mapToObj(index -> unquoteName(tokens.get(index)))
+                .toList();
     }
 
     private List<String> findColumn(String columnName) {

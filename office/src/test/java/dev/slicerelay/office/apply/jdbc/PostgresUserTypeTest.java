@@ -123,7 +123,8 @@ class PostgresUserTypeTest {
                 }))
                 .hasMessage("lost connection");
         assertThat(office.queryRows("SELECT level FROM item")).containsExactly("low");
-        assertThat(office.reconcileRows("item|1|minor|minor")).isEqualTo(1);
+        assertThat(office.reconcileRows("item|1|minor|minor")).isZero();
+        assertThat(office.queryRows("SELECT level FROM item")).containsExactly("minor");
     }
 
     private void restartAndConvert() {
