@@ -1,8 +1,10 @@
 package dev.slicerelay.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.slicerelay.io.PostgresTlsFactory;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +34,7 @@ final class TlsParameters {
             tls.trustSystemRoots();
         } else if (!tls.getMode().equals("disable")) {
             tls.trustRootFile();
+            tls.selectPemKey();
         }
         tls.restrictProtocols();
         if ("direct".equals(parameters.get("sslNegotiation")) && !tls.getMode().matches("require|verify-.*")) {
@@ -63,6 +66,29 @@ final class TlsParameters {
                 parameters.put(PostgresTlsFactory.VERIFY_PROPERTY, "true");
                 selectFactory(PostgresTlsFactory.class, "the root certificate " + rootFile);
             }
+        }
+    }
+
+    /** Leaves a key in DER or PKCS #12 format to the driver, as it does a missing one and a factory of the user's. */
+    private void selectPemKey() {
+        Path keyFile = resolveFile("sslkey", "postgresql.key");
+        Path certificateFile = resolveFile("sslcert", "postgresql.crt");
+        String factory = PostgresTlsFactory.class.getName();
+        if (isPemFile(keyFile)
+                && isPemFile(certificateFile)
+                && parameters.getOrDefault("sslfactory", factory).equals(factory)) {
+            parameters.put("sslkey", keyFile.toString());
+            parameters.put("sslcert", certificateFile.toString());
+            parameters.put(PostgresTlsFactory.PEM_KEY_PROPERTY, "true");
+            parameters.put("sslfactory", factory);
+        }
+    }
+
+    private static boolean isPemFile(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1).contains("-----BEGIN ");
+        } catch (IOException _) {
+            return false;
         }
     }
 
