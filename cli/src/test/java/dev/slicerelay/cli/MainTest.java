@@ -41,6 +41,9 @@ final class MainTest {
             2 | office --relays localhost:7400 --token-file t --database d --proxi=user:hunter2@localhost:3128 | --proxi
             2 | office --relays localhost:7400,http://user:hunter2@localhost:3128 --token-file t --database d | expected HOST:PORT
             2 | relay --listen localhost:7400 --data-dir postgresql://user:hunter2@localhost/shop | --data-dir
+            2 | status -source=postgresql://user:hunter2@localhost/shop | slicerelay:
+            2 | status SLICERELAY_SOURCE=postgresql://user:hunter2@localhost/shop | Unmatched argument
+            2 | status postgresql://owner@server:hunter2@localhost/shop | Unmatched argument
             2 | status --password hunter2 | --password
             2 | status --password=hunter2 | Unknown option
             2 | init --rules postgresql://user:hunter2@localhost/shop | --rules

@@ -9,9 +9,9 @@ public final class Secrets {
     public static final String PLACEHOLDER = "(hidden)";
     public static final String PATH_ERROR = "expected a path, but the value looks like a token or contains a password";
 
-    /** A token, a password parameter, or {@code USER:PASSWORD@} with or without a scheme. */
-    private static final Pattern SECRET =
-            Pattern.compile("(?i)slicerelay1:|password\\s*=|^(?:[\\w:]+/+)?[^/:@\\\\]*:(?![/\\\\])[^@]*@");
+    /** A token, a password parameter, or {@code USER:PASSWORD@} after a scheme or at the start. */
+    private static final Pattern SECRET = Pattern.compile(
+            "(?i)slicerelay1:|password\\s*=|(?:postgres(?:ql)?:|://).*:.*@|^(?:[\\w:]+/+)?[^/:@\\\\]*:(?![/\\\\])[^@]*@");
 
     private Secrets() {}
 
