@@ -2,8 +2,10 @@ package dev.slicerelay.store.memory;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -67,6 +69,17 @@ class PageSnapshotTest {
         PageSnapshot second = new PageSnapshot(memory.getArrays(), first, MAX_BYTE_COUNT);
         assertThat(Arrays.mismatch(readWords(second.writePages(directory.resolve("pages"), PageTable.EMPTY)), words))
                 .isNegative();
+    }
+
+    @Test
+    void heavyWritesFailTheCheckpoint() {
+        PageSnapshot snapshot = new PageSnapshot(memory.getArrays(), null, MAX_BYTE_COUNT);
+        IntStream.range(0, WORD_COUNT / 2).forEach(this::writeWord);
+
+        KnownIssue.expectFailure(
+                "A checkpoint on a slow disk",
+                () -> assertThatCode(() -> snapshot.writePages(directory.resolve("pages"), PageTable.EMPTY))
+                        .doesNotThrowAnyException());
     }
 
     private void writeWord(int index) {
