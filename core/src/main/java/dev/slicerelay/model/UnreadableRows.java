@@ -3,8 +3,8 @@ package dev.slicerelay.model;
 import java.util.Arrays;
 
 /**
- * The images of rows that the source cannot output, because the expression of a virtual column fails. Such an image has
- * NULL for each failing column, and one trailing byte. Offices receive a stub for it, which they park.
+ * The images of rows that the source cannot output, because the expression of a virtual column fails or a text has no
+ * UTF-8 form. Such an image has NULL for each failing column, escapes in such a text, and one trailing byte. Offices receive a stub for it, which they park.
  */
 public final class UnreadableRows {
     /** No varint or UTF-8 text ends with this byte, so most images need no parsing. */

@@ -82,8 +82,8 @@ public record RowStub(long byteCount, long rowHash) {
 
     public String formatReason() {
         if (byteCount == 0) {
-            return "the expression of a virtual column fails for this row; select the row at the source to see the error,"
-                    + " then correct it, or exclude the column";
+            return "the expression of a virtual column fails for this row, or it has text with no UTF-8 form; select the row at"
+                    + " the source, with client_encoding UTF8, to see the error, then correct it, or exclude the column";
         }
         return "the row has " + byteCount + " bytes, and the limit is " + ChunkCodec.MAX_ROW_BYTES
                 + "; shorten or delete it at the source, or exclude its largest column";

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
-/** Reads rows of a source table as images. A row whose virtual column fails becomes one of {@link UnreadableRows}. */
+/** Reads rows of a source table as images. A row with a failing virtual column or {@link UntranslatableText} becomes one of {@link UnreadableRows}. */
 public final class RowStream {
 
     private RowStream() {}
@@ -48,28 +48,33 @@ public final class RowStream {
         Table table = schema.getTable(tableIndex);
         Map<Column, String> failureTests = VirtualColumns.INSTALLED.readFailureTests(
                 connection, VirtualColumns.readColumns(connection, table), fromClause);
+        boolean escapesText = UntranslatableText.isPossible(connection);
+        Function<Column, String> outputOf =
+                escapesText ? column -> UntranslatableText.formatEscape(column, valueOf.apply(column)) : valueOf;
         String query = table.getSourceColumns().stream()
-                .map(column -> VirtualColumns.formatValue(valueOf.apply(column), failureTests.get(column)))
+                .map(column -> VirtualColumns.formatValue(outputOf.apply(column), failureTests.get(column)))
                 .collect(Collectors.joining(", ", "SELECT ", " FROM " + fromClause));
         CopyText parser = CopyText.forSourceRows(schema, tableIndex);
+        Consumer<byte[]> lines = line -> images.accept(
+                escapesText
+                        ? UntranslatableText.markIfEscaped(parser.parseLine(line), line, line.length)
+                        : parser.parseLine(line));
         if (failureTests.isEmpty()) {
-            copyRows(connection, parser, query + orderClause, images);
+            copyRows(connection, query + orderClause, lines);
             return;
         }
         String hasFailure = "(" + String.join(" OR ", failureTests.values()) + ")";
-        copyRows(connection, parser, query + " AND NOT " + hasFailure + orderClause, images);
+        copyRows(connection, query + " AND NOT " + hasFailure + orderClause, lines);
         copyRows(
                 connection,
-                parser,
                 query + " AND " + hasFailure + orderClause,
-                image -> images.accept(UnreadableRows.markImage(image)));
+                line -> images.accept(UnreadableRows.markImage(parser.parseLine(line))));
     }
 
-    private static void copyRows(Connection connection, CopyText parser, String query, Consumer<byte[]> images)
-            throws SQLException {
+    private static void copyRows(Connection connection, String query, Consumer<byte[]> lines) throws SQLException {
         CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
         for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-            images.accept(parser.parseLine(line));
+            lines.accept(line);
         }
     }
 }

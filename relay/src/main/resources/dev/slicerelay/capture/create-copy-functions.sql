@@ -51,3 +51,36 @@ BEGIN
 EXCEPTION WHEN raise_exception OR insufficient_privilege THEN
     RETURN;
 END $$;
+
+-- Replaces each character that has no UTF-8 form, and appends suffix if there is any. See UntranslatableText.java.
+CREATE OR REPLACE FUNCTION slicerelay.escape_untranslatable(value text, suffix text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    marker text := E'\x7f\x01\x7f\x02';
+    -- SQL_ASCII has bytes in place of characters, and passes on those that are valid UTF-8.
+    sequences text := CASE getdatabaseencoding()
+        WHEN 'SQL_ASCII' THEN E'[\\xc2-\\xdf][\\x80-\\xbf]|[\\xe0-\\xef][\\x80-\\xbf]{2}|[\\xf0-\\xf4][\\x80-\\xbf]{3}|' ELSE '' END;
+    piece text;
+    pieces text[] := '{}';
+BEGIN
+    BEGIN
+        IF convert_to(value, 'UTF8') IS NOT NULL AND strpos(value COLLATE "C", marker) = 0 THEN
+            RETURN value;
+        END IF;
+    EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+    END;
+    FOR piece IN SELECT (regexp_matches(value COLLATE "C", E'[\\x01-\\x7e]+|' || marker || '|' || sequences || '.', 'g'))[1] LOOP
+        BEGIN
+            IF convert_to(piece, 'UTF8') = convert_to(marker, 'UTF8') THEN
+                RAISE untranslatable_character;
+            END IF;
+        EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN
+            piece := regexp_replace(
+                translate(encode(convert_to(piece, getdatabaseencoding()), 'hex'), '0123456789abcdef',
+                    E'\x10\x11\x12\x13\x14\x15\x16\x17\x18\x19\x1a\x1b\x1c\x1d\x1e\x1f'),
+                '..', marker || E'\\&', 'g');
+        END;
+        pieces := pieces || piece;
+    END LOOP;
+    RETURN array_to_string(pieces, '') || suffix;
+END $$;

@@ -14,8 +14,6 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Capture neither fails nor blocks the source's writers, and recovers from what they write. */
 class SourceSafetyTest {
@@ -112,24 +110,6 @@ class SourceSafetyTest {
         try (TestFeed feed = TestFeed.start(database)) {
             database.execute("INSERT INTO item VALUES (2, 'b', convert_to(repeat('x', 65 << 20), 'UTF8'))");
             feed.assertCopies("item");
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"SQL_ASCII", "WIN1252"})
-    void resumesOnceUntranslatableTextIsCorrected(String encoding) throws SQLException {
-        String name = TestFeed.getName(database) + "_encoded";
-        PostgresServer.getShared()
-                .getDatabase("postgres")
-                .execute("CREATE DATABASE " + name + " TEMPLATE template0 ENCODING " + encoding);
-        Database encoded = PostgresServer.getShared().getDatabase(name);
-        encoded.execute("CREATE TABLE branch (id integer PRIMARY KEY);" + SCHEMA);
-        TestFeed.installRules(encoded, TestFeed.formatRules("item"));
-        try (TestFeed feed = TestFeed.start(encoded)) {
-            encoded.execute("UPDATE item SET name = E'\\x81'");
-            TestFeed.waitUntil(() -> feed.awaitBlockedReason().matches("a row of table public.item .*0x81.*"));
-            encoded.execute("UPDATE item SET name = 'é'");
-            feed.assertExact();
         }
     }
 

@@ -2,6 +2,7 @@ package dev.slicerelay.capture.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.slicerelay.capture.UntranslatableText;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.CopyText;
@@ -99,7 +100,10 @@ final class RecordParser {
             line.writeByte(column == fields.length - 1 ? '\n' : '\t');
         }
         try {
-            return copyText.parseLine(line.getArray(), 0, line.size());
+            byte[] image = copyText.parseLine(line.getArray(), 0, line.size());
+            return UntranslatableText.isEscapedRecord(record)
+                    ? UntranslatableText.markIfEscaped(image, line.getArray(), line.size())
+                    : image;
         } catch (MalformedDataException e) {
             return null;
         }
@@ -108,7 +112,8 @@ final class RecordParser {
     /** Returns the text of keys among which is that of {@code record}, or an empty list if they cannot be determined. */
     List<List<String>> listCandidateKeys(ByteBuffer record, long xid) {
         int fieldCount = findDelimiters(record);
-        List<List<String>> keys = keyColumns.isEmpty() ? List.of() : List.of(List.of());
+        List<List<String>> keys =
+                keyColumns.isEmpty() || UntranslatableText.isEscapedRecord(record) ? List.of() : List.of(List.of());
         for (int column : keyColumns) {
             List<String> values = listCandidateValues(record.array(), fieldCount, column, xid);
             if (keys.size() * values.size() > MAX_CANDIDATE_KEY_COUNT) {
@@ -202,7 +207,7 @@ final class RecordParser {
     /** Returns the field count, which exceeds that of every layout by at most 1. */
     private int findDelimiters(ByteBuffer record) {
         byte[] text = record.array();
-        int last = record.arrayOffset() + record.remaining() - 1;
+        int last = record.arrayOffset() + record.remaining() - (UntranslatableText.isEscapedRecord(record) ? 2 : 1);
         int fieldCount = 1;
         boolean quoted = false;
         delimiters[0] = record.arrayOffset();
