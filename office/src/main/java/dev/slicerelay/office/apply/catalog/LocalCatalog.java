@@ -31,6 +31,7 @@ public final class LocalCatalog {
     private final Map<TableName, LocalTable> tables;
     private final Map<TableName, TableName> partitionParents = new HashMap<>();
     private final Set<TableName> unreadableTables = new HashSet<>();
+    private final Set<TableName> tablesWithExclusions = new HashSet<>();
     private final Set<TableName> unguardableTables = new HashSet<>();
     private final Map<MemberName, LocalForeignKey> foreignKeys = new LinkedHashMap<>();
     private final Map<TableName, List<LocalForeignKey>> keysByChild;
@@ -126,6 +127,9 @@ public final class LocalCatalog {
             if (!result.getBoolean(11)) {
                 unguardableTables.add(name);
             }
+            if (result.getBoolean(12)) {
+                tablesWithExclusions.add(name);
+            }
         });
         session.scanRows(SqlText.loadResource(directory + "/columns"), this::addColumn);
         session.scanRows(SqlText.loadResource(directory + "/indexes"), this::addIndexColumn);
@@ -189,6 +193,10 @@ public final class LocalCatalog {
     /** Returns whether the office can notice the foreign key actions that its writes to {@code table} run. */
     public boolean canGuardActions(TableName table) {
         return !unguardableTables.contains(table);
+    }
+
+    public boolean hasExclusionConstraint(TableName table) {
+        return tablesWithExclusions.contains(table);
     }
 
     public boolean isEmpty() {

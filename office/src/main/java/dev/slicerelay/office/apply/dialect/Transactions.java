@@ -34,6 +34,9 @@ public abstract class Transactions {
     /** Starts a write transaction. {@code isLoad}, which affects only speed, means that it inserts many rows and migrates no table. */
     public abstract void beginTransaction(ForeignKeys foreignKeys, boolean isLoad) throws SQLException;
 
+    /** Makes each start of a transaction call {@code listener} repeatedly while it waits for a lock on the whole database. */
+    public void setLockWaitListener(Runnable listener) {}
+
     /** Returns whether other connections can commit during a write transaction. */
     public abstract boolean hasConcurrentWriters();
 
@@ -51,6 +54,14 @@ public abstract class Transactions {
 
     /** Makes local constraints fail a statement, not the transaction. Returns the check to run after each write. */
     public abstract SqlAction makeLocalConstraintsImmediate(BoundSchema schema) throws SQLException;
+
+    /** Returns whether a local constraint may accept rows together that {@link #makeLocalConstraintsImmediate} has refused one by one. */
+    public boolean canDeferLocalConstraints() {
+        return false;
+    }
+
+    /** Reverts {@link #makeLocalConstraintsImmediate}, whose next call checks the writes in between. */
+    public void deferLocalConstraints() throws SQLException {}
 
     public abstract void commitTransaction() throws SQLException;
 

@@ -34,6 +34,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
     private final long minMergedRowCount;
     private final DriftMonitor drift = new DriftMonitor();
     private final List<JdbcComparisonSnapshot> comparisons = new ArrayList<>();
+    private @Nullable ReleasableSnapshot releasableSnapshot;
     private @Nullable DatabaseWriter writer;
     private long exceptionVersion;
     private String deliveryError = "";
@@ -168,7 +169,18 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         });
         comparisons.removeIf(JdbcComparisonSnapshot::isClosed);
         comparisons.add(snapshot);
-        return snapshot;
+        // A repeated audit keeps its snapshot, so that frequent checkpoints cannot prevent a repair.
+        boolean isRepeated = releasableSnapshot != null && releasableSnapshot.wasReleasedEarly();
+        releasableSnapshot = isRepeated
+                ? null
+                : new ReleasableSnapshot(snapshot, schema.tables().size());
+        return releasableSnapshot == null ? snapshot : releasableSnapshot;
+    }
+
+    private void releaseSnapshot() {
+        if (releasableSnapshot != null) {
+            releasableSnapshot.releaseIfScanned();
+        }
     }
 
     @Override
@@ -244,6 +256,7 @@ final class JdbcOfficeDatabase implements OfficeDatabase {
         }
         try {
             Dialect dialect = backend.openWriter();
+            dialect.getTransactions().setLockWaitListener(this::releaseSnapshot);
             try {
                 return new DatabaseWriter(dialect, officeId, sourceId, drift, minMergedRowCount);
             } catch (SQLException | RuntimeException e) {

@@ -93,6 +93,16 @@ final class PostgresTransactions extends Transactions {
     }
 
     @Override
+    public boolean canDeferLocalConstraints() {
+        return true;
+    }
+
+    @Override
+    public void deferLocalConstraints() throws SQLException {
+        session.executeUpdate(DEFER_CONSTRAINTS);
+    }
+
+    @Override
     public void commitTransaction() throws SQLException {
         rowStatements.endTransaction();
         session.getConnection().commit();

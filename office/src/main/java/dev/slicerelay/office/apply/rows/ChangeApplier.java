@@ -48,6 +48,7 @@ public final class ChangeApplier {
     private final SqlAttempt attempt;
     private final ChangeWriter writer;
     private final ReferenceChecker checker;
+    private final BitSet retriedIds = new BitSet();
 
     private final SqlSession.SqlAction indexNewTables;
     private @Nullable BulkLoad bulkLoad;
@@ -74,8 +75,7 @@ public final class ChangeApplier {
         writer = new ChangeWriter(
                 dialect,
                 pending,
-                attempt.strategy() instanceof ApplyStrategy.Isolating isolating
-                                && isolating != ApplyStrategy.Isolating.SAVEPOINTS
+                hasImmediateConstraints(attempt)
                         ? dialect.getTransactions().makeLocalConstraintsImmediate(schema)
                         : () -> {});
         checker = new ReferenceChecker(dialect.getRowStatements(), writer, schema, pending);
@@ -83,6 +83,11 @@ public final class ChangeApplier {
         if (schema.hasTriggersOrRules()) {
             dialect.getRowStatements().guardReplicatedValues(schema.getTables());
         }
+    }
+
+    private static boolean hasImmediateConstraints(SqlAttempt attempt) {
+        return attempt.strategy() instanceof ApplyStrategy.Isolating isolating
+                && isolating != ApplyStrategy.Isolating.SAVEPOINTS;
     }
 
     public ChangeWriter getWriter() {
@@ -178,14 +183,25 @@ public final class ChangeApplier {
                 && (trustsForeignKeys || (changedColumns != null && !table.hasLinkedColumn(changedColumns)));
     }
 
-    void recordUniqueValues(int tableIndex, List<Change> changes, UniqueValues values) throws SQLException {
+    /** Also adds the updates under an exclusion constraint, whose conflicts no hash predicts, to {@code unpredictedIds}. */
+    void recordUniqueValues(int tableIndex, List<Change> changes, UniqueValues values, BitSet unpredictedIds)
+            throws SQLException {
         BoundTable table = schema.getTable(tableIndex);
-        writer.readStoredImages(table, changes, batch -> batch.forEach(change -> values.addChange(table, change)));
+        boolean hasExclusion =
+                schema.getCatalog().hasExclusionConstraint(table.getLocal().name());
+        writer.readStoredImages(
+                table,
+                changes,
+                batch -> batch.forEach(change -> {
+                    values.addChange(table, change);
+                    unpredictedIds.set(change.id, hasExclusion && !change.isDelete() && change.storedImage != null);
+                }));
     }
 
     /** Tries blocked changes again. Only one that fails for a new cause is queued, with all that it blocks. */
     public void retryChanges(List<Change> changes) throws SQLException {
         for (Change change : changes) {
+            retriedIds.set(change.id);
             change.savedPendingCause = change.pendingCause;
             change.pendingCause = null;
         }
@@ -218,6 +234,9 @@ public final class ChangeApplier {
             retryKeyConflicts();
             pending.queueAllDependents();
             new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
+            if (hasImmediateConstraints(attempt) && dialect.getTransactions().canDeferLocalConstraints()) {
+                new DeferredGroups(dialect, schema, pending, writer).resolveGroups(retriedIds);
+            }
             writer.retryLocalValues(schema);
         }
         if (bulkLoad != null) {

@@ -326,6 +326,14 @@ public final class PendingChanges implements AutoCloseable {
         return readIds("true");
     }
 
+    BitSet listIds(State state) throws SQLException {
+        return readIds("state = '" + state + "'");
+    }
+
+    BitSet listUnsavedIds() throws SQLException {
+        return readIds("phase > " + Phase.SAVED.ordinal());
+    }
+
     BitSet listIndefiniteIds(State state) throws SQLException {
         return readIds("state = '" + state + "' AND NOT definite");
     }
@@ -381,6 +389,16 @@ public final class PendingChanges implements AutoCloseable {
                 table,
                 phase,
                 consumer);
+    }
+
+    /** Visits the changes of {@code table} among {@code ids}. */
+    void forEachInTable(int table, BitSet ids, SqlConsumer<List<Change>> consumer) throws SQLException {
+        for (int start = ids.nextSetBit(0); start >= 0; ) {
+            List<Change> batch =
+                    readBatch("WHERE id BETWEEN ? AND ? AND +table_index = ? ORDER BY id", start, ids.length(), table);
+            consumer.accept(Change.selectMatching(batch, change -> ids.get(change.id)));
+            start = batch.isEmpty() ? -1 : ids.nextSetBit(batch.getLast().id + 1);
+        }
     }
 
     /** Visits the active changes among {@code ids}, in that order. */

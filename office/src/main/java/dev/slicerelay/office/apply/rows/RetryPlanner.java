@@ -8,10 +8,15 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
 /** Finds, during one pass over many exceptions, the groups of changes that may succeed together although each has failed alone. */
 public final class RetryPlanner {
+    /** Bounds the step that tries conflicts under exclusion constraints, all of which may be permanent. */
+    private static final int MAX_UNPREDICTED_GROUP_SIZE = 16 * PendingChanges.RETRY_BATCH_ROWS;
+
+    private final BitSet unpredictedIds = new BitSet();
     private final PendingChanges pending;
     private final List<Integer> conflictTables;
     private final UniqueValues uniqueValues = new UniqueValues();
@@ -28,7 +33,10 @@ public final class RetryPlanner {
         List<Change> changes = pending.readRetryBatch(afterId, conflictTables);
         for (int table : conflictTables) {
             applier.recordUniqueValues(
-                    table, Change.selectMatching(changes, change -> change.table == table), uniqueValues);
+                    table,
+                    Change.selectMatching(changes, change -> change.table == table),
+                    uniqueValues,
+                    unpredictedIds);
         }
         applier.retryChanges(pending.selectRoots(changes));
         return changes.isEmpty() ? 0 : changes.getLast().id;
@@ -73,6 +81,12 @@ public final class RetryPlanner {
             groupSize += cycle.length;
         }
         groups.add(group.stream().toArray());
+        unpredictedIds.stream()
+                .filter(conflictIds::get)
+                .boxed()
+                .gather(Gatherers.windowFixed(MAX_UNPREDICTED_GROUP_SIZE))
+                .forEach(ids ->
+                        groups.add(ids.stream().mapToInt(Integer::intValue).toArray()));
         groups.removeIf(ids -> ids.length == 0 || !listedGroupHashes.add(Arrays.hashCode(ids)));
         return groups;
     }

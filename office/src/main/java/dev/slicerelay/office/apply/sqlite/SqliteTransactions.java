@@ -37,6 +37,7 @@ final class SqliteTransactions extends Transactions {
 
     private OptionalLong maxOrphanCount = OptionalLong.empty();
     private boolean enforcingForeignKeys = true;
+    private Runnable lockWaitListener = () -> {};
 
     SqliteTransactions(
             Dialect dialect, SqliteRowStatements rowStatements, SqliteWriteMonitor monitor, @Nullable Path writtenFile)
@@ -51,6 +52,12 @@ final class SqliteTransactions extends Transactions {
 
     WriteAheadLog getLog() {
         return requireNonNull(log);
+    }
+
+    @Override
+    public void setLockWaitListener(Runnable listener) {
+        lockWaitListener = listener;
+        getLog().writeLock().setWaitListener(listener);
     }
 
     @Override
@@ -172,6 +179,7 @@ final class SqliteTransactions extends Transactions {
         files.close();
         enlargePages();
         log = WriteAheadLog.openLog(files.getPath(), session, queue::isContended);
+        setLockWaitListener(lockWaitListener);
         // Reopening the WAL changes data_version, which would request an audit.
         long version = session.queryLong("PRAGMA data_version");
         if (!hasLocalTables()) {

@@ -8,6 +8,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.core.DB;
 
 /**
  * Begins write transactions so that none restarts the WAL while another process is checkpointing.
@@ -22,11 +25,13 @@ final class WriteLock {
     /** SQLite's busy handler polls every 100 ms, so a waiting application would miss a shorter pause after a long transaction. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
+    private static final int LISTENER_INTERVAL_MILLIS = 500;
     private static final String LOCKED_MESSAGE = "database is locked by the checkpoint of another process";
 
     private final SqlSession session;
     private final WalIndexFile walIndex;
     private final WalCheckpointer checkpointer;
+    private Runnable waitListener = () -> {};
     private @Nullable FileLock checkpointLock;
     private OptionalLong beginNanos = OptionalLong.empty();
     private long pauseEndNanos = System.nanoTime();
@@ -37,6 +42,10 @@ final class WriteLock {
         this.checkpointer = checkpointer;
     }
 
+    void setWaitListener(Runnable listener) {
+        waitListener = listener;
+    }
+
     void beginTransaction() throws SQLException {
         while (pauseEndNanos - System.nanoTime() > 0) {
             LockSupport.parkNanos(pauseEndNanos - System.nanoTime());
@@ -44,7 +53,7 @@ final class WriteLock {
         for (long waitedMillis = 0;
                 waitedMillis < SqliteSessions.BUSY_TIMEOUT_MILLIS;
                 waitedMillis += RETRY_INTERVAL_MILLIS) {
-            session.executeUpdate("BEGIN IMMEDIATE");
+            acquireLock();
             if (!walIndex.isRestartPossible() || tryLockCheckpoints()) {
                 beginNanos = OptionalLong.of(System.nanoTime());
                 return;
@@ -54,6 +63,27 @@ final class WriteLock {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_INTERVAL_MILLIS));
         }
         throw new SQLException(LOCKED_MESSAGE);
+    }
+
+    private void acquireLock() throws SQLException {
+        DB database = ((SQLiteConnection) session.getConnection()).getDatabase();
+        database.busy_timeout(LISTENER_INTERVAL_MILLIS);
+        try {
+            for (int waitedMillis = LISTENER_INTERVAL_MILLIS; ; waitedMillis += LISTENER_INTERVAL_MILLIS) {
+                try {
+                    session.executeUpdate("BEGIN IMMEDIATE");
+                    return;
+                } catch (SQLException e) {
+                    if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code
+                            || waitedMillis >= SqliteSessions.BUSY_TIMEOUT_MILLIS) {
+                        throw e;
+                    }
+                }
+                waitListener.run();
+            }
+        } finally {
+            database.busy_timeout(SqliteSessions.BUSY_TIMEOUT_MILLIS);
+        }
     }
 
     /** Runs {@code writes}, which any connection of this process may commit, under the checkpoint lock. */

@@ -1,7 +1,9 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.slicerelay.testkit.KnownIssue;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -91,6 +93,35 @@ class UniqueValueTest extends OfficeTestBase {
         office.retryExceptions();
 
         assertThat(office.queryRows("SELECT id FROM item WHERE slot = id + 1")).hasSize(ROW_COUNT);
+    }
+
+    @Test
+    void retriesASwapUnderAnExclusionConstraintAmongManyExceptions() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES);
+        office.deliverChanges("+item|1|1|a", "+item|2|2|b", "+item|3|3|c", "+item|4|4|d");
+        office.executeSql("ALTER TABLE item ADD EXCLUDE (slot WITH =), ADD CHECK (slot > 0)");
+        office.deliverChanges(
+                IntStream.range(10, 1100).mapToObj(id -> "+item|" + id + "|0|c").toList());
+        office.deliverChanges("~item|1|2|a", "~item|3|4|c");
+        office.deliverChanges("~item|2|1|b");
+
+        office.retryExceptions();
+
+        assertThat(office.queryRows("SELECT slot FROM item ORDER BY id")).containsExactly("2", "1", "3", "4");
+    }
+
+    @Test
+    void swapsValuesOfAFullTableWithATrigger() throws SQLException {
+        assumeTrue(engine == TestOffice.Engine.POSTGRES);
+        createFullTable();
+        office.addRefusal("item", "UPDATE", "false");
+
+        office.deliverChanges("~item|1|2|c1", "~item|2|1|c2");
+        office.retryExceptions();
+
+        KnownIssue.expectFailure(
+                "A PostgreSQL office parks a swap that leaves no temporary value",
+                () -> assertThat(office.listExceptions()).isEmpty());
     }
 
     private void createFullTable() throws SQLException {

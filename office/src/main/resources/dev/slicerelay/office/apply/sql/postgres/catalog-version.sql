@@ -15,7 +15,7 @@ WITH RECURSIVE replicated(id) AS (
 SELECT (SELECT coalesce(sum(coalesce(pg_relation_filenode(id)::bigint, 0)
             + (SELECT coalesce(sum(xmin::text::bigint), 0) FROM pg_attribute WHERE attrelid = id AND attnum > 0)
             + (SELECT coalesce(sum(indexrelid::bigint), 0) FROM pg_index
-                WHERE indrelid = id AND indisunique AND indisvalid AND NOT indisprimary
+                WHERE indrelid = id AND (indisunique OR indisexclusion) AND indisvalid AND NOT indisprimary
                     AND (SELECT NOT starts_with(relname, '_slicerelay_') FROM pg_class WHERE oid = indexrelid))), 0)
         FROM replicated)
     + (SELECT coalesce(sum(id::bigint

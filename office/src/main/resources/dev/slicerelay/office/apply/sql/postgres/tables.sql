@@ -6,7 +6,8 @@ SELECT n.nspname, t.relname, '',
     coalesce((SELECT min(inhrelid::regclass::text) FROM pg_inherits WHERE inhparent = t.oid AND t.relkind = 'r'), ''),
        pn.nspname, p.relname,
        has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(t.oid, 'SELECT') AND NOT row_security_active(t.oid),
-       has_table_privilege(t.oid, 'TRIGGER') AND current_setting('track_counts')::boolean
+       has_table_privilege(t.oid, 'TRIGGER') AND current_setting('track_counts')::boolean,
+       EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (t.oid || ARRAY(SELECT relid::oid FROM pg_partition_tree(t.oid))) AND indisexclusion)
 FROM pg_class t
 JOIN pg_namespace n ON n.oid = t.relnamespace
 LEFT JOIN pg_inherits i ON i.inhrelid = t.oid AND t.relispartition
