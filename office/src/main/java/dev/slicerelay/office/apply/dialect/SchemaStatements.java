@@ -63,6 +63,11 @@ public abstract class SchemaStatements {
     /** Retypes a column, already named as {@code to}, that {@link #canConvert} rejects. Converts each value that has an equivalent. */
     public abstract void convertColumn(TableName table, Column from, Column to) throws SQLException;
 
+    /** Retypes a column and sets it to NULL. */
+    public void discardValues(TableName table, Column column) throws SQLException {
+        retypeColumn(table, column, "NULL");
+    }
+
     /** Lets the parent of a local {@code key} change its key. The result makes {@code key} reference the columns that it is given. */
     public abstract SqlConsumer<List<String>> detachForeignKey(LocalForeignKey key) throws SQLException;
 
@@ -109,6 +114,11 @@ public abstract class SchemaStatements {
     public abstract void addPrimaryKey(Table table, LocalTable previous) throws SQLException;
 
     public abstract boolean canDeclareForeignKey(Column child, Column parent);
+
+    /** Returns whether a foreign key is possible between two columns that have these local types. */
+    public boolean canCompareColumns(Column child, String childType, Column parent, String parentType) {
+        return true;
+    }
 
     public abstract List<String> listOwnForeignKeyNames(LocalCatalog catalog, TableName table);
 

@@ -35,6 +35,10 @@ public interface UserTypes {
         return (name, _) -> SqlText.quoteName(name);
     }
 
+    default DeferredTypes getDeferredTypes() {
+        return DeferredTypes.NONE;
+    }
+
     /** Converts the columns that lack their type, if an attempt is due, in its own transactions. Returns whether one was due. */
     default boolean convertColumns(Schema schema) throws SQLException {
         return false;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
@@ -69,6 +70,34 @@ final class RenamedColumnViews {
                                         entry.columnId() == column.id() && mapping.hasColumnName(entry.formerName())))
                 .map(Column::name)
                 .toList();
+    }
+
+    /**
+     * Gives a removed column that its views have kept the name that they were written with, if that is vacant. A later column of
+     * that name then takes over the views.
+     */
+    void restoreFormerName(String removedName) throws SQLException {
+        List<Entry> followers = entries.stream()
+                .filter(entry -> previous.columns().stream()
+                        .anyMatch(column ->
+                                column.id() == entry.columnId() && column.name().equals(removedName)))
+                .toList();
+        if (followers.isEmpty()) {
+            return;
+        }
+        String formerName = followers.getFirst().formerName();
+        LocalTable local = dialect.readCatalog().getTable(name);
+        if (local.findColumn(removedName).isPresent()
+                && local.findColumn(formerName).isEmpty()
+                && !mapping.hasColumnName(formerName)) {
+            List<String> viewNames = followers.stream()
+                    .filter(entry -> entry.formerName().equals(formerName))
+                    .map(Entry::viewName)
+                    .toList();
+            statements.renameColumn(name, removedName, TEMPORARY_NAME);
+            boolean hasOtherView = !viewNames.containsAll(statements.listViews(name, TEMPORARY_NAME));
+            statements.renameColumn(name, TEMPORARY_NAME, hasOtherView ? removedName : formerName);
+        }
     }
 
     /** Follows all additions and renames of columns. */

@@ -203,14 +203,17 @@ final class SchemaObjects {
     boolean isDeclarable(ForeignKey key, LocalCatalog catalog) {
         List<Column> childColumns = schema.getTable(key.childTable()).getColumns(key.childColumns());
         List<Column> parentColumns = schema.getTable(key.parentTable()).getColumns(key.parentColumns());
+        SchemaStatements statements = dialect.getSchemaStatements();
         return needsConstraint(key)
-                && IntStream.range(0, childColumns.size())
-                        .allMatch(index -> dialect.getSchemaStatements()
-                                        .canDeclareForeignKey(childColumns.get(index), parentColumns.get(index))
-                                && (!childColumns.get(index).hasEnumType()
-                                        || getLocalType(catalog, key.childTable(), childColumns.get(index))
-                                                .equalsIgnoreCase(getLocalType(
-                                                        catalog, key.parentTable(), parentColumns.get(index)))));
+                && IntStream.range(0, childColumns.size()).allMatch(index -> {
+                    Column child = childColumns.get(index);
+                    Column parent = parentColumns.get(index);
+                    String childType = getLocalType(catalog, key.childTable(), child);
+                    String parentType = getLocalType(catalog, key.parentTable(), parent);
+                    return statements.canDeclareForeignKey(child, parent)
+                            && statements.canCompareColumns(child, childType, parent, parentType)
+                            && (!child.hasEnumType() || childType.equalsIgnoreCase(parentType));
+                });
     }
 
     private String getLocalType(LocalCatalog catalog, int table, Column column) {

@@ -4,18 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.office.apply.OfficeDatabaseException;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.DeferredTypes;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
-import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 /** Changes the columns and key of one table, which already has its new name, and keeps all local data. */
 final class TableMigration {
     private static final Logger LOG = LoggerFactory.getLogger(TableMigration.class);
+
+    private static final String LOCAL_SUFFIX = "_local";
+    private static final int MAX_PREFIX_BYTES = 54;
+    private static final String SAVED_VALUES_CONDITION = " WHERE table_name = ? AND column_name = ?";
 
     private final Dialect dialect;
     private final SqlSession session;
@@ -71,6 +75,7 @@ final class TableMigration {
                 keepReferencedValues(column, keys);
             } else if (!replacedColumns.contains(column)) {
                 removeColumn(column);
+                views.restoreFormerName(column);
             }
         }
         for (Column column : mapping.listRemovedColumns()) {
@@ -163,11 +168,7 @@ final class TableMigration {
         }
         for (int index = 0; index < renamed.size(); index++) {
             ColumnMapping column = renamed.get(index);
-            if (local.findColumn(column.column().name()).isEmpty()
-                    || dialect.readCatalog()
-                            .getTable(name)
-                            .findColumn(column.column().name())
-                            .isEmpty()) {
+            if (vacateName(column.column().name())) {
                 statements.renameColumn(
                         name, SqlText.OWN_PREFIX + index, column.column().name());
             } else {
@@ -179,10 +180,10 @@ final class TableMigration {
 
     /**
      * Gives a column the name of an empty local one, which is usually a dropped column that a view has kept. The values move
-     * there, so that the view reads them. A column of a key cannot move, so the local column gets another name instead.
+     * there, so that the view reads them. If the column is in a key, or a local object prevents the move, the local column gets
+     * another name instead.
      */
     private void replaceLocalColumn(String currentName, String newName, Column column) throws SQLException {
-        requireEmptyColumn(newName);
         LocalCatalog catalog = dialect.readCatalog();
         String unusedName = newName;
         while (catalog.getTable(name).findColumn(unusedName).isPresent()) {
@@ -191,15 +192,16 @@ final class TableMigration {
         List<String> keyColumns = new ArrayList<>(catalog.getTable(name).getPrimaryKey());
         catalog.getForeignKeysFrom(name).forEach(key -> keyColumns.addAll(key.childColumns()));
         catalog.getForeignKeysTo(name).forEach(key -> keyColumns.addAll(key.parentColumns()));
-        if (keyColumns.contains(currentName)) {
+        Column target = new Column(column.id(), newName, column.kind(), column.scale(), column.sqlType(), false);
+        if (keyColumns.contains(currentName)
+                || dialect.getTransactions()
+                                .runInSavepoint(
+                                        () -> statements.retypeColumn(name, target, SqlText.quoteName(currentName)))
+                        != null) {
             statements.renameColumn(name, newName, unusedName);
             statements.renameColumn(name, currentName, newName);
         } else {
             statements.renameColumn(name, currentName, unusedName);
-            statements.retypeColumn(
-                    name,
-                    new Column(column.id(), newName, column.kind(), column.scale(), column.sqlType(), false),
-                    SqlText.quoteName(unusedName));
             removeColumn(unusedName);
         }
     }
@@ -208,50 +210,113 @@ final class TableMigration {
         Column column = columnMapping.column();
         Column previousColumn = columnMapping.previous();
         if (previousColumn == null) {
-            boolean hasInitialValue = !List.of(SchemaMapping.NO_VALUE, SchemaMapping.UNKNOWN_VALUE)
-                    .contains(columnMapping.expression());
-            if (local.findIndex(local.listLocalColumns(previous), column.name()) < 0) {
-                statements.addColumn(name, hasInitialValue ? column : column.withInitialValue(null));
-                return;
-            }
-            requireEmptyColumn(column.name());
-            if (hasInitialValue) {
-                unwrittenValues.put(mapping.columns().indexOf(columnMapping), columnMapping.expression());
-            }
+            addColumn(columnMapping);
             return;
         }
-        boolean isUnknown = columnMapping.expression().equals(SchemaMapping.UNKNOWN_VALUE);
         if (previousColumn.notNull() && !column.notNull()) {
             allowNulls(previousColumn.name(), column.name());
         }
-        SqlAction retype = isUnknown
-                ? () -> statements.convertColumn(name, previousColumn, column)
-                : () -> statements.retypeColumn(name, column, statements.formatConversion(column.name(), column));
-        if (!columnMapping.retyped() || dialect.getTransactions().runInSavepoint(retype) == null) {
-            return;
+        if (columnMapping.retyped()) {
+            new ColumnRetype(dialect, mapping, columnMapping, previousColumn).retypeOrDefer();
         }
-        // Outdated values may become equal, or have no equivalent in the new type.
-        SchemaObjects.dropUniqueIndexes(dialect, name, column.name());
-        if (!isUnknown) {
-            retype.run();
-            return;
+    }
+
+    private void addColumn(ColumnMapping columnMapping) throws SQLException {
+        Column column = columnMapping.column();
+        boolean hasInitialValue =
+                !List.of(SchemaMapping.NO_VALUE, SchemaMapping.UNKNOWN_VALUE).contains(columnMapping.expression());
+        if (!vacateName(column.name()) && adoptColumn(column)) {
+            if (hasInitialValue) {
+                unwrittenValues.put(mapping.columns().indexOf(columnMapping), columnMapping.expression());
+            }
+        } else {
+            statements.addColumn(name, hasInitialValue ? column : column.withInitialValue(null));
         }
-        allowNulls(previousColumn.name(), column.name());
-        if (dialect.getTransactions().runInSavepoint(retype) != null) {
-            statements.retypeColumn(name, column, SchemaMapping.NO_VALUE);
+    }
+
+    /** Gives an empty local column the type of {@code column} and returns true, or renames it if a local object prevents that. */
+    private boolean adoptColumn(Column column) throws SQLException {
+        String localType =
+                dialect.readCatalog().getTable(name).getColumn(column.name()).type();
+        if (dialect.getRowStatements().getCodec().isExactType(column, localType)) {
+            return true;
         }
+        DeferredTypes deferredTypes = dialect.getUserTypes().getDeferredTypes();
+        statements.prepareRetype();
+        SQLException snapshotError = dialect.getTransactions().runInSavepoint(deferredTypes::requireNoOlderSnapshot);
+        if (snapshotError != null) {
+            deferredTypes.keepType(name, column, false, snapshotError);
+        } else if (dialect.getTransactions()
+                        .runInSavepoint(() -> statements.retypeColumn(name, column, SchemaMapping.NO_VALUE))
+                != null) {
+            displaceColumn(column.name());
+            return false;
+        }
+        return true;
+    }
+
+    /** Renames the column that has {@code columnName}, unless it is empty. Returns whether no column has that name then. */
+    private boolean vacateName(String columnName) throws SQLException {
+        Optional<LocalTable.LocalColumn> column = local.findColumn(columnName).isEmpty()
+                ? Optional.empty()
+                : dialect.readCatalog().getTable(name).findColumn(columnName);
+        if (column.isEmpty()) {
+            return true;
+        }
+        if (!column.get().generated()
+                && !session.hasRows(
+                        "SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(columnName) + " IS NOT NULL")
+                && !hasSavedValues(column.get().name())) {
+            return false;
+        }
+        displaceColumn(column.get().name());
+        return true;
+    }
+
+    /** Renames a local column with its saved values, because a replicated one takes its name. */
+    private void displaceColumn(String column) throws SQLException {
+        LocalTable table = dialect.readCatalog().getTable(name);
+        String prefix = shortenName(column) + LOCAL_SUFFIX;
+        String unusedName = prefix;
+        for (int number = 2;
+                table.findColumn(unusedName).isPresent()
+                        || mapping.hasColumnName(unusedName)
+                        || hasSavedValues(unusedName);
+                number++) {
+            unusedName = prefix + number;
+        }
+        LOG.warn(
+                "Local column {} of table {} is renamed to {}, because a replicated column takes its name",
+                column,
+                name,
+                unusedName);
+        statements.renameColumn(name, column, unusedName);
+        session.executeUpdate(
+                "UPDATE _slicerelay_local_value SET column_name = ?" + SAVED_VALUES_CONDITION,
+                unusedName,
+                mapping.table().getDisplayName(),
+                column);
+    }
+
+    /** PostgreSQL cuts a name at 63 bytes, which would remove a suffix. */
+    private static String shortenName(String column) {
+        String prefix = column;
+        while (prefix.getBytes(StandardCharsets.UTF_8).length > MAX_PREFIX_BYTES) {
+            prefix = prefix.substring(0, prefix.offsetByCodePoints(prefix.length(), -1));
+        }
+        return prefix;
+    }
+
+    private boolean hasSavedValues(String column) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM _slicerelay_local_value" + SAVED_VALUES_CONDITION,
+                mapping.table().getDisplayName(),
+                column);
     }
 
     private void allowNulls(String previousName, String currentName) throws SQLException {
         if (local.getColumn(previousName).notNull()) {
             statements.dropNotNull(name, currentName);
-        }
-    }
-
-    private void requireEmptyColumn(String column) throws SQLException {
-        if (session.hasRows("SELECT 1 FROM " + name.toSql() + " WHERE " + SqlText.quoteName(column) + " IS NOT NULL")) {
-            throw new OfficeDatabaseException("the source has added column " + column + " to table " + name
-                    + ", which would overwrite the local column of that name; rename or drop the local column");
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.slicerelay.office.apply.postgres;
 
-import dev.slicerelay.model.Column;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
@@ -16,14 +14,17 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Retypes several columns together, through their text, and keeps their foreign keys, views, triggers and checks. */
+/** Retypes several columns together, through their text, and keeps their foreign keys, views, policies, triggers and checks. */
 final class ColumnConversion {
     /** A reference to a target's temporary name in the definition of a dependent object, with its optional qualifier. */
     private static final Pattern REFERENCE =
             Pattern.compile("((?:(?:\"[^\"]*\")+|\\w+)\\.)?_slicerelay_converted_(\\d+)");
 
-    private static final List<String> DEPENDENT_QUERIES =
-            List.of("postgres/column-views", "postgres/column-triggers", "postgres/column-expressions");
+    private static final List<String> DEPENDENT_QUERIES = List.of(
+            "postgres/column-policies",
+            "postgres/column-views",
+            "postgres/column-triggers",
+            "postgres/column-expressions");
 
     private final Dialect dialect;
     private final TableRewrite rewrite;
@@ -69,12 +70,11 @@ final class ColumnConversion {
 
     void retypeColumns() throws SQLException {
         for (Target target : targets) {
-            Column column = new Column(0, target.column(), ValueKind.TEXT, 0, target.toType(), false);
-            dialect.getSchemaStatements()
-                    .retypeColumn(
-                            target.table(),
-                            column,
-                            dialect.getSchemaStatements().formatConversion(column.name(), column));
+            rewrite.retypeColumn(
+                    target.table(),
+                    target.column(),
+                    target.toType(),
+                    PostgresConversions.formatConversion(target.column(), target.toType()));
         }
     }
 
@@ -113,7 +113,10 @@ final class ColumnConversion {
             Target target = targets.get(Integer.parseInt(match.group(2)));
             String reference = Objects.toString(match.group(1), "") + SqlText.quoteName(target.column());
             return Matcher.quoteReplacement(
-                    castsToOldType ? "(" + reference + "::text::" + target.fromType() + ")" : reference);
+                    castsToOldType
+                            ? "(" + reference + "::text::"
+                                    + target.fromType().replaceFirst("(?<=varying)\\(\\d+\\)", "") + ")"
+                            : reference);
         }));
     }
 

@@ -6,10 +6,10 @@ import dev.slicerelay.model.CatalogIds;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.model.Table;
-import dev.slicerelay.model.ValueKind;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.catalog.ValueCodec;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.sql.SqlSession;
@@ -92,13 +92,12 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public boolean canConvert(TableName table, Column from, Column to) throws SQLException {
-        String probe = "SELECT count(" + formatConversion(from.name(), to) + ") FROM " + table.toSql();
-        return dialect.getTransactions().runInSavepoint(() -> session.executeSql(probe)) == null;
+        return new PostgresConversions(dialect).canConvert(table, from.name(), to.sqlType());
     }
 
     @Override
     public String formatConversion(String columnName, Column to) {
-        return "CAST(" + SqlText.quoteName(columnName) + "::text AS " + to.sqlType() + ")";
+        return PostgresConversions.formatConversion(columnName, to.sqlType());
     }
 
     @Override
@@ -181,41 +180,24 @@ final class PostgresSchemaStatements extends SchemaStatements {
 
     @Override
     public void prepareRetype() throws SQLException {
-        new TableRewrite(dialect).awaitOlderSnapshots();
+        userTypes.getDeferredTypes().awaitOlderSnapshots();
     }
 
     @Override
     public void retypeColumn(TableName table, Column column, String expression) throws SQLException {
-        String action = "ALTER COLUMN " + SqlText.quoteName(column.name()) + " TYPE " + column.sqlType() + " USING "
-                + expression;
-        new TableRewrite(dialect).runAlteration(table, column.name(), () -> alterTable(table, action));
-        // A prepared statement fails once its result type has changed.
-        session.executeSql("DEALLOCATE ALL");
+        new TableRewrite(dialect).retypeColumn(table, column.name(), column.sqlType(), expression);
     }
 
     @Override
     public void convertColumn(TableName table, Column from, Column to) throws SQLException {
-        session.executeSql(SqlText.loadResource("postgres/convert-function")
-                .replace("{intermediate}", selectIntermediateType(from, to))
-                .replace("{type}", to.sqlType()));
-        retypeColumn(
-                table,
-                to,
-                "_slicerelay_convert(" + SqlText.quoteName(to.name())
-                        + (from.userType() == null ? "" : "::" + from.sqlType()) + ")");
-        session.executeSql("DROP FUNCTION _slicerelay_convert");
+        new TableRewrite(dialect).requireNoMaterializedView(table, to.name());
+        new PostgresConversions(dialect).runWithConversion(from, to, conversion -> retypeColumn(table, to, conversion));
     }
 
-    /** Returns a type that {@code from} can be cast to, and that can be cast to {@code to}. */
-    private String selectIntermediateType(Column from, Column to) throws SQLException {
-        // The input function of an integer type rejects a fraction, which the cast from numeric rounds.
-        for (String type : List.of(to.kind() == ValueKind.INTEGER ? "numeric" : to.sqlType(), "integer")) {
-            String probe = "SELECT NULL::" + from.sqlType() + "::" + type + "::" + to.sqlType();
-            if (dialect.getTransactions().runInSavepoint(() -> session.executeSql(probe)) == null) {
-                return type;
-            }
-        }
-        return "text";
+    @Override
+    public void discardValues(TableName table, Column column) throws SQLException {
+        new TableRewrite(dialect).requireNoMaterializedView(table, column.name());
+        super.discardValues(table, column);
     }
 
     @Override
@@ -285,6 +267,13 @@ final class PostgresSchemaStatements extends SchemaStatements {
     @Override
     public boolean canDeclareForeignKey(Column child, Column parent) {
         return true;
+    }
+
+    @Override
+    public boolean canCompareColumns(Column child, String childType, Column parent, String parentType) {
+        ValueCodec codec = dialect.getRowStatements().getCodec();
+        return PostgresConversions.areComparable(childType, parentType)
+                || (codec.isExactType(child, childType) && codec.isExactType(parent, parentType));
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.dialect.UserTypes;
+import dev.slicerelay.office.apply.postgres.PostgresDeferredTypes.MarkedColumn;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -37,6 +38,8 @@ final class PostgresUserTypes implements UserTypes {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
 
     private final Dialect dialect;
+    private final PostgresDeferredTypes deferredTypes;
+    private final ConversionObstacles obstacles;
     private final List<Warning> warnings = new ArrayList<>();
     private Map<TableName, LocalEnums.LocalEnum> enums = Map.of();
     /** The SQL name of each installed extension type. */
@@ -53,6 +56,13 @@ final class PostgresUserTypes implements UserTypes {
 
     PostgresUserTypes(Dialect dialect) {
         this.dialect = dialect;
+        deferredTypes = new PostgresDeferredTypes(dialect);
+        obstacles = new ConversionObstacles(dialect);
+    }
+
+    @Override
+    public PostgresDeferredTypes getDeferredTypes() {
+        return deferredTypes;
     }
 
     static String getElementType(String type) {
@@ -162,25 +172,57 @@ final class PostgresUserTypes implements UserTypes {
         extensionTypes = readExtensionTypes();
         if (schema.equals(attemptedSchema)
                 && extensionTypes.equals(previousTypes)
-                && (retryNanos == null || System.nanoTime() - retryNanos < 0)) {
+                && (retryNanos == null
+                        ? warnings.isEmpty() || !obstacles.pollChange()
+                        : System.nanoTime() - retryNanos < 0)) {
             return false;
         }
 
         retryNanos = null;
         warnings.clear();
         enums = new LocalEnums(dialect).readEnums();
-        if (enums.isEmpty() && extensionTypes.isEmpty()) {
+        List<MarkedColumn> markedColumns = deferredTypes.listMarkedColumns(schema);
+        if (enums.isEmpty() && extensionTypes.isEmpty() && markedColumns.isEmpty()) {
             attemptedSchema = schema;
             return false;
         }
 
+        convertMarkedColumns(markedColumns);
         for (List<ColumnConversion.Target> group : groupTargets(schema)) {
-            convertGroup(group);
+            convertGroup(group, true);
         }
         replaceOutdatedEnums(schema);
         enums = new LocalEnums(dialect).readEnums();
+        if (!warnings.isEmpty()) {
+            obstacles.recordVersions();
+        }
         attemptedSchema = schema;
         return true;
+    }
+
+    /** A column with an outdated value gets a type that also holds the source's values, so that the parked rows can replace it. */
+    private void convertMarkedColumns(List<MarkedColumn> columns) throws SQLException {
+        List<ColumnConversion.Target> finalTargets = new ArrayList<>();
+        List<ColumnConversion.Target> widerTargets = new ArrayList<>();
+        for (MarkedColumn marked : columns) {
+            String type = marked.column().sqlType();
+            if (new PostgresConversions(dialect)
+                    .canConvert(marked.table(), marked.column().name(), type)) {
+                finalTargets.add(marked.createTarget(type));
+                continue;
+            }
+            addWarning(
+                    describeTarget(marked.createTarget(type)),
+                    "a parked, held or retained row has a value without an equivalent");
+            String commonType = PostgresConversions.selectCommonType(marked.localType(), type);
+            if (!commonType.equals(marked.localType())) {
+                widerTargets.add(marked.createTarget(commonType));
+            }
+        }
+        // The scans' table locks could deadlock with those of the conversion.
+        dialect.getTransactions().rollbackTransaction();
+        convertGroup(finalTargets, true);
+        convertGroup(widerTargets, false);
     }
 
     @Override
@@ -227,23 +269,42 @@ final class PostgresUserTypes implements UserTypes {
     }
 
     /** Both ends of a foreign key must change together. If the group fails, one column must not hold back the others. */
-    private void convertGroup(List<ColumnConversion.Target> targets) throws SQLException {
-        ColumnConversion conversion = new ColumnConversion(dialect, targets);
-        String failure = tryTransaction(() -> conversion.runWithoutDependents(conversion::retypeColumns));
+    private void convertGroup(List<ColumnConversion.Target> targets, boolean isFinalType) throws SQLException {
+        if (targets.isEmpty()) {
+            return;
+        }
+        ColumnConversion conversion = new ColumnConversion(
+                dialect,
+                targets.stream()
+                        .filter(target -> !target.fromType().equals(target.toType()))
+                        .toList());
+        String failure = tryTransaction(() -> {
+            conversion.runWithoutDependents(conversion::retypeColumns);
+            for (ColumnConversion.Target target : isFinalType ? targets : List.<ColumnConversion.Target>of()) {
+                deferredTypes.unmarkColumn(target.table(), target.column());
+            }
+        });
         if (failure == null) {
             return;
         }
 
-        for (ColumnConversion.Target target : targets) {
+        Collection<List<ColumnConversion.Target>> parts = targets.stream()
+                .collect(
+                        Collectors.groupingBy(ColumnConversion.Target::toType, LinkedHashMap::new, Collectors.toList()))
+                .values();
+        for (List<ColumnConversion.Target> part :
+                parts.size() > 1 ? parts : targets.stream().map(List::of).toList()) {
             if (targets.size() > 1 && retryNanos == null) {
-                convertGroup(List.of(target));
+                convertGroup(part, isFinalType);
             } else {
-                addWarning(
-                        "Column " + target.column() + " of table " + target.table() + " has type " + target.fromType()
-                                + " instead of " + target.toType(),
-                        failure);
+                part.forEach(target -> addWarning(describeTarget(target), failure));
             }
         }
+    }
+
+    private static String describeTarget(ColumnConversion.Target target) {
+        return "Column " + target.column() + " of table " + target.table() + " has type " + target.fromType()
+                + " instead of " + target.toType();
     }
 
     /** PostgreSQL cannot remove or reorder labels. An adopted enum may have additional ones. */
@@ -292,7 +353,7 @@ final class PostgresUserTypes implements UserTypes {
 
         boolean hasStarted = false;
         try {
-            dialect.getSchemaStatements().prepareRetype();
+            new TableRewrite(dialect).awaitOlderSnapshots();
             hasStarted = true;
             rewrite.run();
             dialect.getTransactions().commitTransaction();
@@ -314,7 +375,7 @@ final class PostgresUserTypes implements UserTypes {
                     Warning.Kind.TYPE_NOT_CONVERTED,
                     problem + ". "
                             + (retryNanos == null
-                                    ? "The office's log names each such type and the cause. Remove that, and restart the office."
+                                    ? "The office's log names each such type and the cause. The office retries once that is removed."
                                     : "The office will retry, and needs long local transactions to end.")));
         }
     }

@@ -2,6 +2,7 @@ package dev.slicerelay.office.apply.postgres;
 
 import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
 import dev.slicerelay.office.apply.sql.SqlText;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -26,8 +28,12 @@ import org.postgresql.copy.CopyManager;
  * correct for snapshots taken since the last delivery, and {@link #awaitOlderSnapshots} excludes the others.
  */
 final class TableRewrite {
+
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
     private static final String CONSTRAINT_VIOLATION_CLASS = "23";
+    /** The errors for a default that cannot be cast, and for an identity column that is no integer. */
+    private static final Set<String> DEFAULT_ERROR_STATES = Set.of("42804", "22023");
+
     private static final String DROP_VIEW = "DROP VIEW ";
     private static final String TABLE_TREE = SqlText.loadResource("postgres/table-tree");
 
@@ -54,7 +60,7 @@ final class TableRewrite {
                             "SELECT coalesce(min(pid), 0) FROM pg_locks WHERE virtualtransaction = ?", transaction))
                     != 0) {
                 if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new SQLException(
+                    throw new RejectedWriteException(
                             "a column type cannot change until the open transaction of process " + processId + " ends");
                 }
                 session.executeSql("SELECT pg_sleep(0.02)");
@@ -62,8 +68,53 @@ final class TableRewrite {
         }
     }
 
-    /** Runs {@code alteration} of {@code column}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
-    void runAlteration(TableName table, String column, SqlAction alteration) throws SQLException {
+    /** Changes the type of {@code column}, and reloads {@code table} if that has rewritten it. Throws if it cannot. */
+    void retypeColumn(TableName table, String column, String type, String expression) throws SQLException {
+        // Without USING, a longer string type needs no rewrite.
+        boolean isAssignment = expression.equals(PostgresConversions.formatConversion(column, type))
+                && type.matches("text|character varying(\\(\\d+\\))?")
+                && session.hasRows(
+                        "SELECT 1 FROM pg_attribute WHERE attrelid = ?::regclass AND attname = ? AND atttypid = 'varchar'::regtype",
+                        table.toSql(),
+                        column);
+        String action = "ALTER COLUMN " + SqlText.quoteName(column) + " TYPE " + type
+                + (isAssignment ? "" : " USING " + expression);
+        runAlteration(
+                table,
+                column,
+                () -> runDespiteDefault(
+                        table, column, () -> dialect.getSchemaStatements().alterTable(table, action)));
+        // A prepared statement fails once its result type has changed.
+        session.executeSql("DEALLOCATE ALL");
+    }
+
+    /** Runs {@code alteration} of {@code column}. A default that is invalid with the new type is dropped, as it was at the source. */
+    private void runDespiteDefault(TableName table, String column, SqlAction alteration) throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(alteration);
+        if (error == null) {
+            return;
+        }
+        List<String> defaults = DEFAULT_ERROR_STATES.contains(String.valueOf(error.getSQLState()))
+                ? dropObjects("postgres/column-default", table, column)
+                : List.of();
+        if (defaults.isEmpty()) {
+            throw error;
+        }
+        alteration.run();
+        for (String sql : defaults) {
+            dialect.getTransactions().runInSavepoint(() -> session.executeSql(sql));
+        }
+    }
+
+    /** Precedes a conversion that replaces values by NULL until the delivery's writes, which a materialized view would keep. */
+    void requireNoMaterializedView(TableName table, String column) throws SQLException {
+        if (readObjects("postgres/column-views", table.toSql(), column).stream()
+                .anyMatch(view -> !view.suspendSql().startsWith(DROP_VIEW))) {
+            throw new RejectedWriteException("a materialized view uses column " + column + " of table " + table);
+        }
+    }
+
+    private void runAlteration(TableName table, String column, SqlAction alteration) throws SQLException {
         String refusal = "a column type of table " + table + " cannot change until ";
         List<Leaf> previousLeaves = readLeaves(table);
         SqlAction despiteChecks = () -> runDespiteChecks(table, column, alteration);
@@ -77,7 +128,7 @@ final class TableRewrite {
         }
         if (error != null) {
             // The driver's message includes the server's detail, which names the dependent object.
-            throw new SQLException(refusal + "no local object prevents it: "
+            throw new RejectedWriteException(refusal + "no local object prevents it: "
                     + String.valueOf(error.getMessage()).replaceAll("\\R\\s*", "; "));
         }
         if (!readLeaves(table).equals(previousLeaves)) {
@@ -93,7 +144,7 @@ final class TableRewrite {
                 TABLE_TREE + "SELECT 1 FROM tree, pg_identify_object_as_address('pg_class'::regclass, id, 0)"
                         + " JOIN pg_publication_tables ON object_names = ARRAY[schemaname, tablename]::text[]",
                 table.toSql())) {
-            throw new SQLException(refusal + "the table is removed from its publications");
+            throw new RejectedWriteException(refusal + "the table is removed from its publications");
         }
         SQLException error = dialect.getTransactions()
                 .runInSavepoint(() -> runSuspended(
@@ -101,7 +152,8 @@ final class TableRewrite {
                         "postgres/suspended-objects",
                         table.toSql()));
         if (error != null) {
-            throw new SQLException(refusal + "the office can reload the table: " + dialect.describeError(error));
+            throw new RejectedWriteException(
+                    refusal + "the office can reload the table: " + dialect.describeError(error));
         }
     }
 
@@ -126,6 +178,7 @@ final class TableRewrite {
 
     List<String> listViews(TableName table, String column) throws SQLException {
         return readObjects("postgres/column-views", table.toSql(), column).stream()
+                .filter(view -> view.suspendSql().startsWith(DROP_VIEW))
                 .map(view -> view.suspendSql().substring(DROP_VIEW.length()))
                 .toList();
     }

@@ -8,6 +8,7 @@ import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.dialect.Dialect;
 import dev.slicerelay.office.apply.rows.PendingChanges.Phase;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.Connection;
@@ -67,9 +68,13 @@ public final class UnconvertedValues {
                 }));
     }
 
-    /** Adds an entry for each lost value of a stored row. Follows the delivery's writes. */
+    /**
+     * Follows the delivery's writes. If a stored row has lost a value, it fails the attempt so that the next one keeps the value, or
+     * else adds an entry.
+     */
     public void saveEntries(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
             throws SQLException {
+        requestWiderTypes(dialect, schema, pending, writer);
         for (ConvertedColumn column : columns) {
             BoundTable table = schema.getTable(column.tableIndex());
             boolean[] hasTable = new boolean[1];
@@ -88,6 +93,30 @@ public final class UnconvertedValues {
                                         .id(),
                                 row.key);
             });
+        }
+    }
+
+    /** A reference must have its parent's type. */
+    private void requestWiderTypes(Dialect dialect, BoundSchema schema, PendingChanges pending, ChangeWriter writer)
+            throws SQLException {
+        boolean[] isRequested = new boolean[1];
+        for (ConvertedColumn column : columns) {
+            BoundTable table = schema.getTable(column.tableIndex());
+            if (!schema.getSchema().listComparedColumns(column.tableIndex()).contains(column.columnIndex())) {
+                scanColumn(
+                        column,
+                        table,
+                        pending,
+                        writer,
+                        _ -> isRequested[0] |= dialect.getUserTypes()
+                                .getDeferredTypes()
+                                .requestWiderType(
+                                        table.getTable(),
+                                        table.getTable().columns().get(column.columnIndex())));
+            }
+        }
+        if (isRequested[0]) {
+            throw new RejectedWriteException("a row that must stay has a value that its new type cannot hold");
         }
     }
 

@@ -77,11 +77,13 @@ final class SqliteSchemaStatements extends SchemaStatements {
 
     @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
+        new FullTextContent(dialect).interposeViews(from, null);
         runRename(() -> alterTable(from, "RENAME TO " + to.toSql()));
     }
 
     @Override
     public void renameColumn(TableName table, String from, String to) throws SQLException {
+        new FullTextContent(dialect).interposeViews(table, from);
         runRename(() -> super.renameColumn(table, from, to));
     }
 

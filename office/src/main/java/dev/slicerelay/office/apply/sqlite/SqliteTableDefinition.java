@@ -270,7 +270,7 @@ public final class SqliteTableDefinition {
         return token.strip().toUpperCase(Locale.ROOT);
     }
 
-    private static String unquoteName(String token) {
+    static String unquoteName(String token) {
         String name = token.strip();
         String quote = name.substring(0, 1);
         return "\"'`[".contains(quote) ? name.substring(1, name.length() - 1).replace(quote + quote, quote) : name;

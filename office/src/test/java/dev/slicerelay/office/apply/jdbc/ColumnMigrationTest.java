@@ -7,6 +7,7 @@ import dev.slicerelay.office.apply.jdbc.TestOffice.Engine;
 import dev.slicerelay.testkit.Polling;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -84,7 +85,7 @@ class ColumnMigrationTest extends OfficeTestBase {
     }
 
     @Test
-    void removesOrReportsRowWhoseValueHasNoEquivalent() throws SQLException {
+    void keepsValueThatHasNoEquivalentUntilItsRowChanges() throws SQLException {
         assumeTrue(engine == Engine.POSTGRES, "SQLite keeps the value");
         String part = "part: id integer; item_id integer > item.id";
         office.setSchema(TestSchemas.parseSchema("item: id integer; size text", part));
@@ -96,23 +97,45 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         office.reconcileRows("item|2|50", "item|3|9", "part|1|2");
 
-        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|null", "3|null");
+        assertThat(office.queryRows("SELECT * FROM item ORDER BY id")).containsExactly("1|small", "2|large", "3|null");
         assertThat(office.listExceptions())
-                .containsExactlyInAnyOrder("RETAINED item|1", "PARKED item|2", "PARKED item|3", "HELD part|1");
+                .containsExactlyInAnyOrder("RETAINED item|1", "PARKED item|2", "PARKED item|3");
         office.restartOffice();
+        office.getDatabase().storeFreshness(Instant.now());
         assertThat(office.getDatabase().getReport().warnings())
                 .singleElement()
                 .asString()
                 .contains("Column size of table item");
 
         office.executeSql("DELETE FROM note");
-        office.dropRefusal("item", "INSERT");
+        office.dropRefusal("item", "UPDATE");
         office.retryExceptions();
-        assertThat(office.queryRows("SELECT item.* FROM item, part ORDER BY 1")).containsExactly("2|50", "3|null");
+        office.getDatabase().storeFreshness(Instant.now());
+        assertThat(office.queryRows("SELECT size + 1 FROM item, part ORDER BY 1"))
+                .containsExactly("10", "51");
         Polling.waitUntil(
                 "the warning has ended",
                 Duration.ofMinutes(1),
                 () -> office.getDatabase().getReport().warnings().isEmpty());
+    }
+
+    @Test
+    void removesParkedRowWhoseValueHasNoEquivalent() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES, "SQLite keeps the value");
+        String part = "part: id integer; item_id integer > item.id";
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size text", part));
+        office.reconcileRows("item|2|large", "item|3|null", "part|1|2");
+        office.addRefusal("item", "UPDATE", "true");
+        office.addRefusal("item", "INSERT", "true");
+        office.setSchema(TestSchemas.parseSchema("item: id integer; size integer", part));
+
+        office.reconcileRows("item|2|50", "item|3|9", "part|1|2");
+
+        assertThat(office.queryRows("SELECT * FROM item")).containsExactly("3|null");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|2", "PARKED item|3", "HELD part|1");
+        office.dropRefusal("item", "INSERT");
+        office.retryExceptions();
+        assertThat(office.queryRows("SELECT item.* FROM item, part ORDER BY 1")).containsExactly("2|50", "3|null");
     }
 
     @Test
@@ -360,6 +383,22 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         assertThat(office.queryRows("SELECT id, cost FROM costs")).containsExactly("1|500");
         assertThat(office.queryRows("SELECT * FROM both_costs")).containsExactly("null|500");
+    }
+
+    @Test
+    void viewReadsTheColumnThatTakesItsNameAfterTheSwappedOneIsDropped() throws SQLException {
+        selectSchema("item: id integer; cost integer; new_cost bigint");
+        office.reconcileRows("item|1|5|500");
+        office.executeSql("CREATE VIEW costs AS SELECT id, cost FROM item");
+        selectSchema("item: id integer; old_cost integer; new_cost bigint");
+        office.reconcileRows("item|1|5|500");
+        selectSchema("item: id integer; new_cost#3 bigint");
+        office.reconcileRows("item|1|500");
+        selectSchema("item: id integer; cost#3 bigint");
+
+        assertThat(office.reconcileRows("item|1|500")).isZero();
+
+        assertThat(office.queryRows("SELECT id, cost FROM costs")).containsExactly("1|500");
     }
 
     private void loadReferencedItems(String table) throws SQLException {

@@ -1,12 +1,12 @@
 package dev.slicerelay.office.apply.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,16 +67,16 @@ class PostgresRetypeTest {
     }
 
     @Test
-    void waitsForTransactionThatPrecedesLastDelivery() throws SQLException {
-        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ");
-        String processId = office.queryRows("SELECT pg_backend_pid()").getFirst();
+    void defersTypeForTransactionThatPrecedesLastDelivery() throws SQLException {
+        office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
         office.deliverChanges("-part|1", "-item|1");
         office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
-        assertThatThrownBy(() -> office.reconcileRows("item|2|20")).hasMessageContaining("process " + processId);
+        office.reconcileRows("item|2|20");
         assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
         office.executeSql("COMMIT");
-        assertThat(office.reconcileRows("item|2|20")).isEqualTo(1);
+        office.restartOffice();
+        assertConverted(office, "20|bigint");
     }
 
     @Test
@@ -98,21 +98,22 @@ class PostgresRetypeTest {
     }
 
     @Test
-    void refusesToRewritePublishedTable() throws SQLException {
+    void defersRewriteOfPublishedTable() throws SQLException {
         office.executeSql("CREATE PUBLICATION items FOR TABLE item");
         office.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
         office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
-        assertThatThrownBy(() -> office.reconcileRows("item|1|11", "part|1|1"))
-                .hasMessageContainingAll("item", "publications");
-        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
-        office.executeSql("COMMIT", "DROP PUBLICATION items");
         office.reconcileRows("item|1|11", "part|1|1");
-        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|11");
+        assertThat(office.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
+        office.executeSql("COMMIT");
+        office.restartOffice();
+        assertConverted(office, "11|integer");
+        office.executeSql("DROP PUBLICATION items");
+        assertConverted(office, "11|bigint");
     }
 
     @Test
-    void refusesToRewriteTableThatAnotherRoleReferences() throws SQLException {
+    void defersRewriteOfTableThatAnotherRoleReferences() throws SQLException {
         office.executeSql(
                 "CREATE ROLE retype_office LOGIN",
                 "CREATE ROLE retype_application",
@@ -131,13 +132,14 @@ class PostgresRetypeTest {
             restricted.executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
             restricted.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
-            assertThatThrownBy(() -> restricted.reconcileRows("item|1|11", "part|1|1"))
-                    .hasMessageContainingAll("table item", "owner of table note");
+            restricted.reconcileRows("item|1|11", "part|1|1");
 
             assertThat(restricted.queryRows(JOIN_QUERY)).containsExactly("1|1|10");
             restricted.executeSql("COMMIT");
+            restricted.restartOffice();
+            assertConverted(restricted, "11|integer");
             superuser.execute("GRANT retype_application TO retype_office");
-            restricted.reconcileRows("item|1|11", "part|1|1");
+            assertConverted(restricted, "11|bigint");
             assertThat(restricted.queryRows("SELECT * FROM item, note")).containsExactly("1|11|1");
         }
     }
@@ -209,15 +211,28 @@ class PostgresRetypeTest {
     }
 
     @Test
-    void namesMaterializedViewThatPreventsTheChange() throws SQLException {
-        office.executeSql("CREATE MATERIALIZED VIEW stock AS SELECT quantity FROM item");
+    void recreatesMaterializedViewsWithTheirProperties() throws SQLException {
+        office.executeSql(
+                "CREATE MATERIALIZED VIEW stock AS SELECT quantity FROM item",
+                "CREATE UNIQUE INDEX by_quantity ON stock (quantity)",
+                "CREATE MATERIALIZED VIEW total AS SELECT sum(quantity) FROM stock WITH NO DATA",
+                "GRANT SELECT ON stock TO pg_monitor; COMMENT ON MATERIALIZED VIEW stock IS 'local'");
+        String query =
+                "SELECT relname, relkind, relispopulated, coalesce(relacl, acldefault('r', relowner)), obj_description(oid, 'pg_class') FROM pg_class WHERE relname IN ('stock', 'total', 'by_quantity') ORDER BY 1";
+        List<String> properties = office.queryRows(query);
         office.setSchema(TestSchemas.parseSchema("item: id integer; quantity bigint", PART));
 
-        assertThatThrownBy(() -> office.reconcileRows("item|1|11"))
-                .hasMessageContainingAll("table item", "quantity", "view stock");
+        office.reconcileRows("item|1|5000000000");
 
-        office.executeSql("DROP MATERIALIZED VIEW stock");
-        assertThat(office.reconcileRows("item|1|11", "part|1|1")).isEqualTo(1);
+        assertThat(office.queryRows("SELECT * FROM item, stock")).containsExactly("1|5000000000|10");
+        assertThat(office.queryRows(query)).hasSize(3).isEqualTo(properties);
+    }
+
+    /** Lets {@code target} attempt its pending conversions, and checks the quantity of its only item with its type. */
+    private static void assertConverted(TestOffice target, String expected) throws SQLException {
+        target.getDatabase().storeFreshness(Instant.now());
+        assertThat(target.queryRows("SELECT quantity, pg_typeof(quantity) FROM item"))
+                .containsExactly(expected);
     }
 
     @Test

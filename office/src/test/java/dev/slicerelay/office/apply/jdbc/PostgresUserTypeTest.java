@@ -59,14 +59,14 @@ class PostgresUserTypeTest {
     @Test
     void columnThatALocalObjectBlocksStaysTextAndIsReported() throws SQLException {
         office.deliverChanges("+item|1|low|low");
-        office.executeSql("CREATE MATERIALIZED VIEW levels AS SELECT level FROM item");
+        office.executeSql("ALTER TABLE item ADD length integer GENERATED ALWAYS AS (length(level)) STORED");
         office.setSchema(createEnumSchema(TEXT_SCHEMA, "low", "high"));
 
         assertThat(office.reconcileRows("item|1|low|low", "item|2|high|high")).isEqualTo(1);
         assertThat(office.queryRows(TYPE_QUERY)).containsExactly("text|level");
         assertThat(listWarningKinds()).containsExactly(Warning.Kind.TYPE_NOT_CONVERTED);
 
-        office.executeSql("DROP MATERIALIZED VIEW levels");
+        office.executeSql("ALTER TABLE item DROP length");
         restartAndConvert();
         assertThat(office.queryRows(TYPE_QUERY)).containsExactly("level|level");
         assertThat(listWarningKinds()).isEmpty();

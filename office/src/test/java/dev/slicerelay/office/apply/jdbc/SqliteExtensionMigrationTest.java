@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,28 @@ class SqliteExtensionMigrationTest {
 
         assertThat(office.queryRows("SELECT width, kind.id FROM item, kind ORDER BY item.id"))
                 .containsExactly("02|1", "null|1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fts5(name, content='item', content_rowid=id)",
+                "fts5(name, content = item)",
+                "fts4(content=\"item\", name)"
+            })
+    void fullTextIndexFollowsRenamesOfItsContent(String module) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id integer; name text"));
+        office.reconcileRows("item|1|red apple");
+        office.executeSql(
+                "CREATE VIRTUAL TABLE search USING " + module, "INSERT INTO search (search) VALUES ('rebuild')");
+
+        for (String table : List.of("item: id integer; title text", "article: serial integer; title text")) {
+            office.setSchema(TestSchemas.parseSchema(table));
+            office.deliverChanges();
+
+            assertThat(office.queryRows("SELECT rowid, name FROM search WHERE search MATCH 'apple'"))
+                    .containsExactly("1|red apple");
+        }
     }
 
     @Test

@@ -1,0 +1,77 @@
+package dev.slicerelay.office.apply.migration;
+
+import dev.slicerelay.model.Column;
+import dev.slicerelay.office.apply.dialect.DeferredTypes;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.dialect.SchemaStatements;
+import dev.slicerelay.office.apply.migration.SchemaMapping.ColumnMapping;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlAction;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+
+/** Changes the type of one column, which already has its new name, or leaves that to {@link DeferredTypes}. */
+final class ColumnRetype {
+    private final Dialect dialect;
+    private final SchemaStatements statements;
+    private final DeferredTypes deferredTypes;
+    private final TableMapping mapping;
+    private final TableName table;
+    private final Column from;
+    private final Column to;
+    /** Whether some value has no equivalent that a comparison could report. */
+    private final boolean isUnknown;
+
+    ColumnRetype(Dialect dialect, TableMapping mapping, ColumnMapping column, Column from) {
+        this.dialect = dialect;
+        this.mapping = mapping;
+        this.from = from;
+        statements = dialect.getSchemaStatements();
+        deferredTypes = dialect.getUserTypes().getDeferredTypes();
+        table = dialect.getTableName(mapping.table());
+        to = column.column();
+        isUnknown = column.expression().equals(SchemaMapping.UNKNOWN_VALUE);
+    }
+
+    void retypeOrDefer() throws SQLException {
+        SQLException error = dialect.getTransactions().runInSavepoint(this::retypeColumn);
+        if (error == null) {
+            return;
+        }
+        // The table has been emptied, and no row could return.
+        if (mapping.reloaded()
+                && mapping.table().getColumns(mapping.table().keyColumns()).contains(to)) {
+            throw error;
+        }
+        deferredTypes.keepType(table, to, !isUnknown, error);
+    }
+
+    private void retypeColumn() throws SQLException {
+        deferredTypes.requireNoOlderSnapshot();
+        boolean keepsValues = !isUnknown || deferredTypes.needsWiderType(mapping.table(), to);
+        SqlAction retype = () -> {
+            if (!isUnknown) {
+                statements.retypeColumn(table, to, statements.formatConversion(to.name(), to));
+            } else if (keepsValues) {
+                deferredTypes.widenType(table, from, to);
+            } else {
+                statements.convertColumn(table, from, to);
+            }
+        };
+        if (dialect.getTransactions().runInSavepoint(retype) == null) {
+            return;
+        }
+        // Outdated values may become equal, or have no equivalent in the new type.
+        SchemaObjects.dropUniqueIndexes(dialect, table, to.name());
+        if (keepsValues) {
+            retype.run();
+            return;
+        }
+        if (mapping.local().getColumn(from.name()).notNull()) {
+            statements.dropNotNull(table, to.name());
+        }
+        if (dialect.getTransactions().runInSavepoint(retype) != null) {
+            statements.discardValues(table, to);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.slicerelay.office.apply.sqlite;
+
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.sql.SqlSession;
+import dev.slicerelay.office.apply.sql.SqlText;
+import dev.slicerelay.office.apply.sql.TableName;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a full-text index valid whose {@code content} option names a table. The index reads that table's columns by its own
+ * column names, and no rename edits it. It is therefore pointed at a view, which follows every rename.
+ */
+final class FullTextContent {
+    private static final String VALUE = "\\s*=\\s*('(?:[^']|'')*'|\"(?:[^\"]|\"\")*\"|`[^`]*`|\\[[^]]*]|[^\\s,)]+)";
+    private static final Pattern CONTENT_OPTION = Pattern.compile("(?i)[(,]\\s*content" + VALUE);
+    private static final Pattern ROWID_OPTION = Pattern.compile("(?i)[(,]\\s*content_rowid" + VALUE);
+
+    private final Dialect dialect;
+    private final SqlSession session;
+
+    FullTextContent(Dialect dialect) {
+        this.dialect = dialect;
+        session = dialect.getSession();
+    }
+
+    /** Precedes a rename of {@code column}, or of {@code table} if that is null. Skips an index that this connection cannot open. */
+    void interposeViews(TableName table, @Nullable String column) throws SQLException {
+        for (Map.Entry<String, String> index : session.queryList(
+                "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND sql LIKE 'CREATE VIRTUAL TABLE%USING%fts%'",
+                result -> Map.entry(result.getString(1), result.getString(2)))) {
+            Matcher content = CONTENT_OPTION.matcher(index.getValue());
+            if (content.find() && isSameName(SqliteTableDefinition.unquoteName(content.group(1)), table.name())) {
+                dialect.getTransactions()
+                        .runInSavepoint(() -> interposeView(index.getKey(), index.getValue(), content, table, column));
+            }
+        }
+    }
+
+    private void interposeView(
+            String index, String definition, Matcher content, TableName table, @Nullable String column)
+            throws SQLException {
+        Matcher rowid = ROWID_OPTION.matcher(definition);
+        List<String> columns = new ArrayList<>(
+                session.queryList("SELECT name FROM pragma_table_info(?)", result -> result.getString(1), index));
+        String rowidName = rowid.find() ? SqliteTableDefinition.unquoteName(rowid.group(1)) : "rowid";
+        columns.removeIf(name -> isSameName(name, rowidName));
+        columns.add(rowidName);
+        if (column != null && columns.stream().noneMatch(name -> isSameName(name, column))) {
+            return;
+        }
+        String view = SqlText.quoteName(index + "_source");
+        session.executeSql("CREATE VIEW " + view + " (" + SqlText.quoteNames(columns) + ") AS SELECT "
+                + SqlText.joinEach(columns, ", ", name -> "t." + SqlText.quoteName(name)) + " FROM " + table.toSql()
+                + " t");
+        new SqliteSchemaStatements(dialect)
+                .editSchema(() -> session.executeUpdate(
+                        "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                        definition.substring(0, content.start(1)) + view + definition.substring(content.end(1)),
+                        index));
+    }
+
+    private static boolean isSameName(String first, String second) {
+        return SqliteDialect.NAME_ORDER.compare(first, second) == 0;
+    }
+}
