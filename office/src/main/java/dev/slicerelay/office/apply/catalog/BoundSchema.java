@@ -77,6 +77,17 @@ public final class BoundSchema {
         return actionKeys;
     }
 
+    /** Returns the foreign keys with an action from {@code table} to local tables. */
+    public List<LocalForeignKey> listLocalActionKeys(BoundTable table) {
+        return catalog.getForeignKeysFrom(table.getLocal().name()).stream()
+                .filter(key -> !key.actions().isEmpty() && !actionKeys.contains(key))
+                .filter(key -> {
+                    LocalTable parent = catalog.findTable(key.parent());
+                    return parent != null && parent.hasUniqueIndex(key.parentColumns());
+                })
+                .toList();
+    }
+
     public LocalCatalog getCatalog() {
         return catalog;
     }

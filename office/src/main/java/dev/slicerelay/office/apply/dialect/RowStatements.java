@@ -15,6 +15,7 @@ import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.protocol.Operation;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -114,6 +115,11 @@ public interface RowStatements {
     /** Returns the start of an UPDATE statement of {@code table}, which must be guarded if it has triggers. */
     default String formatUpdatePrefix(BoundTable table) {
         return "UPDATE " + table.getSqlName();
+    }
+
+    /** Locks the stored rows with {@code keys} without waiting. Returns the indexes of those that another transaction has locked. */
+    default BitSet tryLockRows(BoundTable table, RowBatch keys) throws SQLException {
+        return new BitSet();
     }
 
     int deleteRows(BoundTable table, RowBatch keys) throws SQLException;

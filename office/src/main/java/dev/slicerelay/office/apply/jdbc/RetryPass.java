@@ -19,6 +19,14 @@ final class RetryPass {
 
     /** Returns the action of the next step. A repeated transaction may run it again, on the same batch. */
     SqlConsumer<ChangeApplier> createStep(PendingChanges pending) {
+        SqlConsumer<ChangeApplier> step = selectStep(pending);
+        return applier -> {
+            applier.beginRetry();
+            step.accept(applier);
+        };
+    }
+
+    private SqlConsumer<ChangeApplier> selectStep(PendingChanges pending) {
         // A migration replaces the changes.
         if (nextStep != null && pending.equals(retriedChanges)) {
             return nextStep;

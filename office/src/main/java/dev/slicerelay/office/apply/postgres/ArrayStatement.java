@@ -85,13 +85,17 @@ record ArrayStatement(String prefix, List<Lookup.Match> values, String suffix, S
     }
 
     static ArrayStatement createQuery(Lookup lookup) {
+        return createQuery(lookup, lookup.locking() ? " FOR UPDATE" : "");
+    }
+
+    static ArrayStatement createQuery(Lookup lookup, String lockingClause) {
         List<Lookup.Match> values = lookup.matches();
         return new ArrayStatement(
                 "SELECT found.*, _slicerelay_position FROM ",
                 values,
                 ", LATERAL (SELECT " + lookup.outputs() + " FROM " + lookup.from() + " WHERE "
                         + formatEqualities(values, 0, values.size()) + (lookup.findsAll() ? "" : " LIMIT 1")
-                        + (lookup.locking() ? " FOR UPDATE" : "") + ") found");
+                        + lockingClause + ") found");
     }
 
     /** Returns the statement for the one input row in a PL/pgSQL record. */

@@ -23,6 +23,7 @@ import dev.slicerelay.protocol.Operation;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -257,6 +258,18 @@ final class PostgresRowStatements implements RowStatements {
     @Override
     public void findMatches(Lookup lookup, RowBatch rows, MatchConsumer consumer) throws SQLException {
         executeQuery(ArrayStatement.createQuery(lookup), rows, consumer);
+    }
+
+    @Override
+    public BitSet tryLockRows(BoundTable table, RowBatch keys) throws SQLException {
+        Lookup lookup = new Lookup("1", table.getSqlName(), table.getRowLookup().matches(), false);
+        BitSet lockedIndexes = new BitSet();
+        executeQuery(ArrayStatement.createQuery(lookup), keys, (index, _) -> lockedIndexes.set(index));
+        executeQuery(
+                ArrayStatement.createQuery(lookup, " FOR UPDATE SKIP LOCKED"),
+                keys,
+                (index, _) -> lockedIndexes.clear(index));
+        return lockedIndexes;
     }
 
     private void executeQuery(ArrayStatement query, RowBatch rows, MatchConsumer consumer) throws SQLException {

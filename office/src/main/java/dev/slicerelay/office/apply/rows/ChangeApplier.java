@@ -23,7 +23,9 @@ import dev.slicerelay.protocol.RowStub;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,7 @@ public final class ChangeApplier {
     private final SqlSession.SqlAction indexNewTables;
     private @Nullable BulkLoad bulkLoad;
     private boolean trustsForeignKeys;
+    private boolean isRetry;
     /** The cycle whose inserts and updates are arriving, or -1. */
     private int openCycle = -1;
 
@@ -198,8 +201,14 @@ public final class ChangeApplier {
                 }));
     }
 
+    /** Marks this transaction as a retry, which skips the rows that are locked. */
+    public void beginRetry() {
+        isRetry = true;
+    }
+
     /** Tries blocked changes again. Only one that fails for a new cause is queued, with all that it blocks. */
-    public void retryChanges(List<Change> changes) throws SQLException {
+    public void retryChanges(List<Change> candidates) throws SQLException {
+        List<Change> changes = selectUnlocked(candidates);
         for (Change change : changes) {
             retriedIds.set(change.id);
             change.savedPendingCause = change.pendingCause;
@@ -226,6 +235,31 @@ public final class ChangeApplier {
         }
     }
 
+    /** Omits the changes whose rows a local transaction has locked. They wait for the next retry, so that the others need not. */
+    List<Change> selectUnlocked(List<Change> changes) throws SQLException {
+        Set<Change> locked = new HashSet<>();
+        for (int table :
+                changes.stream().mapToInt(change -> change.table).distinct().toArray()) {
+            locked.addAll(writer.tryLockRows(
+                    schema.getTable(table), Change.selectMatching(changes, change -> change.table == table)));
+        }
+        return Change.selectMatching(changes, change -> !locked.contains(change));
+    }
+
+    /** Takes the changes whose rows a local transaction has locked out of the queue of a retry. */
+    private void dequeueLockedChanges() throws SQLException {
+        if (!dialect.getTransactions().hasConcurrentWriters()) {
+            return;
+        }
+        for (int table : pending.listTables()) {
+            pending.forEachInPhase(table, Phase.QUEUED, batch -> {
+                for (Change change : writer.tryLockRows(schema.getTable(table), batch)) {
+                    pending.putChange(change, Phase.BLOCKED);
+                }
+            });
+        }
+    }
+
     /** Resolves everything that is queued. Afterwards each pending change is blocked. */
     public void finishChanges() throws SQLException {
         enterCycle(-1);
@@ -233,6 +267,9 @@ public final class ChangeApplier {
             createPostponedIndexes();
             retryKeyConflicts();
             pending.queueAllDependents();
+            if (isRetry) {
+                dequeueLockedChanges();
+            }
             new GroupResolver(dialect, schema, pending, writer, Phase.BLOCKED).resolveGroup(table -> true);
             if (hasImmediateConstraints(attempt) && dialect.getTransactions().canDeferLocalConstraints()) {
                 new DeferredGroups(dialect, schema, pending, writer).resolveGroups(retriedIds);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,19 @@ public final class ChangeWriter {
         };
         countRows(chunk.operation(), count);
         return count == rows.size();
+    }
+
+    /** Returns those of {@code changes} whose rows a local transaction has locked, and locks the others. */
+    Set<Change> tryLockRows(BoundTable table, List<Change> changes) throws SQLException {
+        Set<Change> locked = new HashSet<>();
+        if (dialect.getTransactions().hasConcurrentWriters()) {
+            isolateRefusals(
+                    changes,
+                    batch -> statements.tryLockRows(table, table.createKeyBatch(batch, change -> change.key)).stream()
+                            .forEach(index -> locked.add(batch.get(index))),
+                    (_, _) -> {});
+        }
+        return locked;
     }
 
     /** Sets {@link Change#storedByteCount}. */

@@ -31,10 +31,11 @@ public final class RetryPlanner {
     /** Retries the next batch of changes after {@code afterId}, each alone. Returns its last id, or 0 if it is empty. */
     public int retryBatch(ChangeApplier applier, int afterId) throws SQLException {
         List<Change> changes = pending.readRetryBatch(afterId, conflictTables);
+        List<Change> unlocked = conflictTables.isEmpty() ? changes : applier.selectUnlocked(changes);
         for (int table : conflictTables) {
             applier.recordUniqueValues(
                     table,
-                    Change.selectMatching(changes, change -> change.table == table),
+                    Change.selectMatching(unlocked, change -> change.table == table),
                     uniqueValues,
                     unpredictedIds);
         }

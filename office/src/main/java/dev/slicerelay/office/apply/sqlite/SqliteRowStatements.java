@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreStatement;
 
@@ -48,6 +49,7 @@ final class SqliteRowStatements implements RowStatements {
     private final SqliteTriggerGuard guard;
     private final SqliteActionGuard actionGuard;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
+    private Function<BoundTable, List<LocalCatalog.LocalForeignKey>> localActionKeys = _ -> List.of();
     private boolean alwaysAborting;
     private boolean hasGuards;
     private boolean hasLargeCache;
@@ -90,18 +92,19 @@ final class SqliteRowStatements implements RowStatements {
 
     @Override
     public void guardReplicatedValues(List<BoundTable> tables) throws SQLException {
-        guard.createGuards(tables);
+        guard.createGuards(tables, localActionKeys);
         hasGuards = true;
     }
 
     @Override
     public void guardActions(BoundSchema schema) throws SQLException {
         actionGuard.createGuards(schema);
+        localActionKeys = schema::listLocalActionKeys;
     }
 
     @Override
     public void runGuarded(List<BoundTable> tables, SqlSession.SqlAction action) throws SQLException {
-        guard.createGuards(tables);
+        guard.createGuards(tables, _ -> List.of());
         guard.beginStatement(-1);
         try {
             action.run();

@@ -2,14 +2,15 @@ package dev.slicerelay.office.apply.sqlite;
 
 import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.sqlite.Function;
 
 /**
  * Temporary triggers that discard what local triggers write to the replicated columns of other rows. They exist for one
@@ -39,8 +40,9 @@ final class SqliteTriggerGuard {
         this.session = session;
     }
 
-    /** Guards those of {@code tables} that the body of a trigger names. */
-    void createGuards(List<BoundTable> tables) throws SQLException {
+    /** Guards those of {@code tables} that the body of a trigger names, or can reach through one of their {@code actionKeys}. */
+    void createGuards(List<BoundTable> tables, Function<BoundTable, List<LocalForeignKey>> actionKeys)
+            throws SQLException {
         dropGuards();
         createFunction();
         String bodies = replaceQuotes(String.join(
@@ -51,10 +53,12 @@ final class SqliteTriggerGuard {
         for (BoundTable table : tables) {
             String name =
                     Pattern.quote(replaceQuotes(table.getLocal().name().name()).strip());
-            if (Pattern.compile("(?i)(?<!\\w)" + name + "(?!\\w)")
-                    .matcher(bodies)
-                    .find()) {
-                guardTable(table);
+            List<LocalForeignKey> keys = actionKeys.apply(table);
+            if (!keys.isEmpty()
+                    || Pattern.compile("(?i)(?<!\\w)" + name + "(?!\\w)")
+                            .matcher(bodies)
+                            .find()) {
+                guardTable(table, keys);
             }
             if (table.getLocal().hasTriggers() && TableStatements.hasConflictClause(table.getLocal())) {
                 guardConflicts(table);
@@ -89,7 +93,7 @@ final class SqliteTriggerGuard {
 
     private void createFunction() throws SQLException {
         if (!hasFunction) {
-            Function.create(session.getConnection(), FUNCTION_NAME, new Function() {
+            org.sqlite.Function.create(session.getConnection(), FUNCTION_NAME, new org.sqlite.Function() {
                 @Override
                 protected void xFunc() throws SQLException {
                     result(isOtherRow(value_int(0), value_text(1)) ? 1 : 0);
@@ -99,17 +103,23 @@ final class SqliteTriggerGuard {
         }
     }
 
-    private void guardTable(BoundTable bound) throws SQLException {
+    private void guardTable(BoundTable bound, List<LocalForeignKey> actionKeys) throws SQLException {
         Table table = bound.getTable();
         List<String> key = SqlText.getColumnNames(table, table.keyColumns());
         List<String> localColumns = bound.getLocal().listLocalColumns(table);
         String changesReplicated = formatChanged(SqlText.getColumnNames(table, bound.getWritableColumns()));
         String changesLocal = formatChanged(localColumns);
         String oldRow = formatRow("old", key);
+        String actionChecks = SqlText.joinEach(actionKeys, "", SqliteTriggerGuard::formatActionCheck);
 
         createTrigger(bound, "BEFORE INSERT", formatRow("new", key), "1", IGNORE_ROW);
-        createTrigger(bound, "BEFORE DELETE", "'-' || " + oldRow, "1", IGNORE_ROW);
-        createTrigger(bound, "BEFORE UPDATE", oldRow, changesReplicated + " AND NOT " + changesLocal, IGNORE_ROW);
+        createTrigger(bound, "BEFORE DELETE", "'-' || " + oldRow, "1", actionChecks + IGNORE_ROW);
+        createTrigger(
+                bound,
+                "BEFORE UPDATE",
+                oldRow,
+                changesReplicated + " AND NOT " + changesLocal,
+                actionChecks + IGNORE_ROW);
         if (localColumns.isEmpty()) {
             return;
         }
@@ -118,8 +128,8 @@ final class SqliteTriggerGuard {
                 "BEFORE UPDATE",
                 oldRow,
                 changesReplicated + " AND " + changesLocal,
-                "UPDATE " + bound.getSqlName() + " SET " + formatEach(localColumns, "# = new.#", ", ") + " WHERE "
-                        + formatEach(key, "# IS old.#", " AND ") + "; " + IGNORE_ROW);
+                actionChecks + "UPDATE " + bound.getSqlName() + " SET " + formatEach(localColumns, "# = new.#", ", ")
+                        + " WHERE " + formatEach(key, "# IS old.#", " AND ") + "; " + IGNORE_ROW);
         // The previous trigger does not fire recursively, for the local triggers of its own update.
         createTrigger(
                 bound,
@@ -127,6 +137,14 @@ final class SqliteTriggerGuard {
                 oldRow,
                 changesReplicated,
                 "SELECT RAISE(ABORT, 'a local trigger changes a replicated column of another row')");
+    }
+
+    /** Discarding an action would leave an orphan, so it fails instead. It runs when the row's parent is already gone. */
+    private static String formatActionCheck(LocalForeignKey key) {
+        return formatAbort("a local trigger makes a foreign key action change the replicated table " + key.child())
+                + " WHERE " + formatEach(key.childColumns(), "old.# NOTNULL", " AND ")
+                + " AND NOT EXISTS (SELECT 1 FROM main."
+                + key.parent().toSql() + " p WHERE " + key.formatJoin("old") + "); ";
     }
 
     /** Aborts a write before the ON CONFLICT clause of a constraint can act on it, unless another guard discards that write. */

@@ -215,6 +215,53 @@ class ForeignKeyActionTest extends OfficeTestBase {
         assertThat(office.listExceptions()).containsExactly("PARKED label|2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"bin_id,CASCADE", "bin_id,CASCADE DEFERRABLE INITIALLY DEFERRED", "size,CASCADE", "size,SET NULL"})
+    void parksARowWhoseTriggerWouldCascadeIntoReplicatedRows(String column, String action) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("item: id bigint; name text", "part: id bigint; size bigint"));
+        office.executeSql(
+                "CREATE TABLE bin (id bigint PRIMARY KEY)",
+                "INSERT INTO bin VALUES (1), (2)",
+                "CREATE TABLE part (id bigint PRIMARY KEY, size bigint, bin_id bigint DEFAULT 1, FOREIGN KEY (" + column
+                        + ") REFERENCES bin ON DELETE " + action + ")");
+        office.deliverChanges("+item|1|a", "+item|2|b", "+part|7|1");
+        addTrigger("AFTER", "UPDATE", "DELETE FROM bin WHERE id = new.id");
+
+        office.deliverChanges("~item|1|x", "~item|2|y");
+
+        assertThat(office.queryRows("SELECT * FROM part")).containsExactly("7|1|1");
+        assertThat(office.queryRows("SELECT id FROM bin")).containsExactly("1");
+        assertThat(office.listExceptions()).containsExactly("PARKED item|1");
+    }
+
+    @Test
+    void letsATriggerClearALocalColumnThroughAnAction() throws SQLException {
+        deliverItems();
+        office.executeSql(
+                "CREATE TABLE bin (id bigint PRIMARY KEY)",
+                "INSERT INTO bin VALUES (1)",
+                "ALTER TABLE item ADD bin_id bigint REFERENCES bin ON DELETE SET NULL",
+                "UPDATE item SET bin_id = 1");
+        addTrigger("AFTER", "DELETE", "DELETE FROM bin WHERE id = old.bin_id");
+
+        office.deliverChanges("-item|1");
+
+        assertThat(office.queryRows("SELECT id, bin_id FROM item")).containsExactly("2|null");
+    }
+
+    @Test
+    void retriesOtherRowsWhileALocalTransactionLocksARetainedOne() throws SQLException {
+        assumeTrue(engine == Engine.POSTGRES);
+        deliverItems();
+        office.executeSql("CREATE TABLE note (item_id bigint REFERENCES item)", "INSERT INTO note VALUES (1), (2)");
+        office.deliverChanges("-item|1", "-item|2");
+        office.executeSql("DELETE FROM note WHERE item_id = 2", "BEGIN", "INSERT INTO note VALUES (1)");
+
+        office.retryExceptions();
+
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|1");
+    }
+
     private void deliverItems() {
         office.deliverChanges("+item|1|A    |a", "+item|2|B    |b");
     }
