@@ -134,7 +134,8 @@ public final class ChangeFeed implements AutoCloseable {
                 sink,
                 reader,
                 isOutdated && !rebuilds,
-                definition -> new Preparation(source, sink, nanoClock, background, definition));
+                new RestartLimit(nanoClock),
+                (definition, isOverdue) -> new Preparation(source, sink, nanoClock, background, definition, isOverdue));
         recordHorizon(cursor);
         return cursor;
     }

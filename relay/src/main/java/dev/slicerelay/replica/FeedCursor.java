@@ -17,7 +17,7 @@ import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,8 @@ final class FeedCursor implements AutoCloseable {
     private final FeedSource source;
     private final ChangeSink sink;
     private final SourceReader reader;
-    private final Function<Definition, Preparation> preparationFactory;
+    private final RestartLimit restartLimit;
+    private final BiFunction<Definition, Boolean, Preparation> preparationFactory;
     private State state = State.FOLLOWING;
     /** The sink holds a checkpoint whose definition can no longer be compiled, so its first batch must change that. */
     private boolean lacksRules;
@@ -55,7 +56,9 @@ final class FeedCursor implements AutoCloseable {
             ChangeSink sink,
             SourceReader reader,
             boolean lacksRules,
-            Function<Definition, Preparation> preparationFactory) {
+            RestartLimit restartLimit,
+            BiFunction<Definition, Boolean, Preparation> preparationFactory) {
+        this.restartLimit = restartLimit;
         this.source = source;
         this.sink = sink;
         this.reader = reader;
@@ -222,6 +225,8 @@ final class FeedCursor implements AutoCloseable {
                         lastDefinitions.flatMap(last -> last.findDefinition(pendingId.getAsLong()));
                 (known.isPresent() ? known : source.readDefinitions().findDefinition(pendingId.getAsLong()))
                         .ifPresent(this::requirePreparation);
+            } else {
+                restartLimit.resetCount();
             }
         }
     }
@@ -234,7 +239,7 @@ final class FeedCursor implements AutoCloseable {
         if (!isPreparing(definition.id())) {
             abandonPreparation();
             state = State.INVALID;
-            preparation = preparationFactory.apply(definition);
+            preparation = preparationFactory.apply(definition, restartLimit.recordStart(definition.id()));
             state = State.FOLLOWING;
         }
         return requireNonNull(preparation);

@@ -70,6 +70,7 @@ final class Preparation implements AutoCloseable {
     private final LongSupplier nanoClock;
     private final Executor background;
     private final Definition definition;
+    private final boolean isOverdue;
     private final long startNanos;
     private final LongAdder copiedRowCount = new LongAdder();
     private volatile boolean isClosed;
@@ -86,8 +87,15 @@ final class Preparation implements AutoCloseable {
     private long nextStagingNanos;
     private long nextReportNanos;
 
+    /** If {@code isOverdue}, the definition is activated at once, and its first batch does all the work, which DDL cannot restart. */
     Preparation(
-            FeedSource source, ChangeSink sink, LongSupplier nanoClock, Executor background, Definition definition) {
+            FeedSource source,
+            ChangeSink sink,
+            LongSupplier nanoClock,
+            Executor background,
+            Definition definition,
+            boolean isOverdue) {
+        this.isOverdue = isOverdue;
         this.source = source;
         this.sink = sink;
         this.nanoClock = nanoClock;
@@ -98,7 +106,7 @@ final class Preparation implements AutoCloseable {
         nextStagingNanos = startNanos;
         nextReportNanos = startNanos;
         // A sink that cannot prepare is rebuilt after the activation, and gains nothing from delaying it.
-        boolean hasWork = sink.canPrepare(definition) && sink.needsPreparation(definition);
+        boolean hasWork = !isOverdue && sink.canPrepare(definition) && sink.needsPreparation(definition);
         BitSet tables = hasWork ? sink.prepareDefinition(definition) : new BitSet();
         if (tables.isEmpty()) {
             phase = hasWork ? Phase.BUILDING : Phase.PREPARED;
@@ -227,7 +235,8 @@ final class Preparation implements AutoCloseable {
         boolean isPrepared = phase == Phase.PREPARED;
         FeedSource.Peers peers = source.reportPreparation(definition.id(), isPrepared, formatProgress());
         long timeoutNanos = Math.max(MIN_ACTIVATION_TIMEOUT_NANOS, phaseStartNanos - startNanos);
-        if (isPrepared && (peers == FeedSource.Peers.PREPARED || nowNanos - phaseStartNanos >= timeoutNanos)) {
+        if (isPrepared
+                && (isOverdue || peers == FeedSource.Peers.PREPARED || nowNanos - phaseStartNanos >= timeoutNanos)) {
             source.activateDefinition(definition.id());
         }
     }

@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.source.Sql;
@@ -8,8 +9,10 @@ import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,23 @@ class PendingDefinitionTest {
                 .map(ForeignKey::name)
                 .containsExactly("price_brand_id_fkey");
         assertThat(listTableNames()).contains("sale").doesNotContain("product");
+    }
+
+    @Test
+    void repeatedColumnChangesDoNotKeepDefinitionPending() throws SQLException {
+        TestFeed.installRules(database, NEW_RULES);
+        awaitProgress("computing slices, 50%");
+        AtomicInteger columnCount = new AtomicInteger();
+
+        await().atMost(TestFeed.TIMEOUT).pollInterval(Duration.ofMillis(700)).until(() -> {
+            int column = columnCount.incrementAndGet();
+            database.execute("ALTER TABLE " + (column % 2 == 0 ? "price" : "sale") + " ADD extra_" + column
+                    + " integer DEFAULT " + column);
+            return listTableNames().contains("sale");
+        });
+
+        feed.assertExact();
+        assertThat(feed.sink.drainCopies()).doesNotContain("rebuild");
     }
 
     @Test

@@ -31,7 +31,8 @@ class PreparationTest {
                         Map.of("canPrepare", true, "needsPreparation", true, "prepareDefinition", tables)),
                 () -> 0,
                 Runnable::run,
-                new Definition(1, new Schema(1, List.of(), List.of()), 0, true, List.of()));
+                new Definition(1, new Schema(1, List.of(), List.of()), 0, true, List.of()),
+                false);
 
         assertThatCode(() -> preparation.readLastChanges(copyPosition)).doesNotThrowAnyException();
         assertThatThrownBy(() -> preparation.readLastChanges(restoredPosition)).isInstanceOf(JournalGapException.class);
