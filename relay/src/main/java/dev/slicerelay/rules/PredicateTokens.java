@@ -10,10 +10,10 @@ import java.util.regex.Pattern;
 /** A cursor over the SQL tokens of a predicate, without whitespace and comments. */
 final class PredicateTokens {
     private static final Pattern TOKEN = Pattern.compile("""
-            (?<SKIPPED> \\s+ | --[^\\r\\n]* | /\\* (?: [^*/] | \\*(?!/) | /(?!\\*) )*+ \\*/ )
+            (?<SKIPPED> [\\s\\h]+ | --[^\\r\\n]* | /\\* (?: [^*/] | \\*(?!/) | /(?!\\*) )*+ \\*/ )
             | (?<STRING> [eE]' (?: [^'\\\\] | \\\\. | '' )*+ ' | ' (?: [^'] | '' )*+ ' )
             | (?<NUMBER> (?: \\d++ \\.?+ \\d*+ | \\.\\d++ ) (?: [eE][+-]?\\d++ )?+ (?! \\w ) )
-            | (?<WORD> (?i: now \\s*+ \\( \\s*+ \\) ) | [a-zA-Z_[^\\p{ASCII}]] [\\w$[^\\p{ASCII}]]* )
+            | (?<WORD> (?i: now \\s*+ \\( \\s*+ \\) ) | [a-zA-Z_[^\\p{ASCII}\\h]] [\\w$[^\\p{ASCII}\\h]]* )
             | (?<QUOTED> " (?: [^"] | "" )++ " )
             | (?<SYMBOL> <> | != | <= | >= | :: | . )
             """, Pattern.COMMENTS | Pattern.DOTALL);

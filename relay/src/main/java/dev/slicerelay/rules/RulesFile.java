@@ -1,11 +1,10 @@
 package dev.slicerelay.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.slicerelay.model.ConfigurationException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
 /** A syntactically valid rules file. {@link RulesCompiler} resolves its names. */
 public final class RulesFile {
@@ -45,14 +45,16 @@ public final class RulesFile {
         return RulesParser.parseFile(text);
     }
 
-    /** Reads and parses a UTF-8 file of at most 1 MiB, or throws {@link ConfigurationException}. */
+    /** Reads and parses a file of at most 1 MiB, in UTF-8 or in the encoding of its byte order mark, or throws {@link ConfigurationException}. */
     public static RulesFile read(Path path) {
         try (InputStream input = Files.newInputStream(path)) {
             byte[] bytes = input.readNBytes(MAX_BYTES + 1);
             if (bytes.length > MAX_BYTES) {
                 throw new ConfigurationException("rules file " + path + " is larger than the limit of 1 MiB");
             }
-            return parse(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+            StringWriter text = new StringWriter();
+            new YamlUnicodeReader(new ByteArrayInputStream(bytes)).transferTo(text);
+            return parse(text.toString());
         } catch (NoSuchFileException e) {
             throw new ConfigurationException("rules file " + path + " does not exist", e);
         } catch (CharacterCodingException e) {

@@ -50,7 +50,7 @@ final class YamlDocument {
                     .orElse("");
             throw new RulesException(
                     e.getProblemMark().map(YamlDocument::getLine).orElse(1),
-                    "invalid YAML: " + e.getProblem() + context,
+                    "invalid YAML: " + e.getProblem() + context + formatSpaceHint(text),
                     e);
         } catch (ReaderException e) {
             int line = (int) text.substring(0, text.indexOf(e.getCodePoint()) + 1)
@@ -65,6 +65,14 @@ final class YamlDocument {
                     "invalid YAML: an escape sequence denotes no Unicode character",
                     e);
         }
+    }
+
+    private static String formatSpaceHint(String text) {
+        int index = text.indexOf('\u00A0');
+        return index < 0
+                ? ""
+                : "; line " + text.substring(0, index + 1).lines().count()
+                        + " has a no-break space, which is no space in YAML";
     }
 
     static int getLine(Mark mark) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.model.ConfigurationException;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RulesFileTest {
     private static final String RULES = """
@@ -111,6 +113,22 @@ final class RulesFileTest {
         assertThatThrownBy(() -> RulesFile.parse("# comment\n")).hasMessageContaining("the file is empty");
         assertThatThrownBy(() -> RulesFile.parse(RULES + "---\n" + RULES)).hasMessageContaining("line 9");
         assertThatThrownBy(() -> RulesFile.parse("[".repeat(100_000))).isInstanceOf(ConfigurationException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsFileWithByteOrderMark(String encoding, @TempDir Path directory) throws IOException {
+        String text = "offices: büro\r\nrules: [{table: unit, all_offices: true}]\r\n";
+        Path path = Files.writeString(directory.resolve("rules.yaml"), "\uFEFF" + text, Charset.forName(encoding));
+        assertThat(RulesFile.read(path).getText()).isEqualTo(text);
+    }
+
+    @Test
+    void noBreakSpaceSeparatesTokensOfPredicateAndIsNamedInYamlError() {
+        assertThat(new PredicateTokens("name\u00A0<>\u00A0'a\u00A0b'").formatAll())
+                .isEqualTo("name <> 'a\u00A0b'");
+        assertThatThrownBy(() -> RulesFile.parse("offices:\u00A0branch\nrules: []"))
+                .hasMessageContaining("line 1 has a no-break space");
     }
 
     @Test
