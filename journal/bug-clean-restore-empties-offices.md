@@ -15,6 +15,18 @@ Rejected: requiring `init --allow-removal` after a dropped foreign key, which en
 rows of a table that stays. Looking for a `pg_restore` session, waiting locks or a falling number of constraints, each of which misses a slow,
 killed or plain-text restore.
 
-**Cost.** A dump that was taken before this version's `init`, or a restore without the schema `slicerelay`, does not drop the marker first.
+**Dumps without the marker.** A later independent tester of the operator's tools (a model) lost the table again with a dump from before the upgrade. A dump
+of one schema lacks the marker too. Triggers are no evidence, because the restore drops them after the foreign keys. Two of the rejected signals now
+cover these dumps:
 
-**Test.** `PendingChangeGuardTest.cleanRestoreRemovesNothingBeforeAcceptHistory` and `initEndsAbandonedRestore`.
+- A followed key that is lost while `pg_restore` is connected pauses delivery until the keys are back or `init` confirms. The source records this, so it
+  outlasts a killed restore, and a routine restore of some tables needs no command.
+- A dropped key stays pending while any DDL waits for a lock. That covers a script under `psql`, which otherwise reaches the primary keys, whose loss
+  pauses delivery.
+
+**Still open.** Such a script that is killed or suspended between the foreign keys and the primary keys is, statement for statement, a migration that
+drops foreign keys. So is a `pg_restore` that is killed there while no relay runs.
+
+**Cost.** A migration that drops a followed key during an unrelated `pg_restore` needs `init`.
+
+**Test.** `PendingChangeGuardTest.cleanRestoreRemovesNothingBeforeAcceptHistory` and the three tests after it.

@@ -86,13 +86,16 @@ public final class CatalogRecorder {
             Consumer<List<String>> unreachedTableListener,
             Consumer<CompiledCatalog> compilationListener)
             throws SQLException {
-        Installation.readRules(snapshot);
+        Installation.StoredRules rules = Installation.readRules(snapshot);
         Installation.requireSameOrigin(snapshot);
         if (Horizons.readCandidate(snapshot).isPresent()) {
             return true;
         }
         RestoreMarker.requireMarker(snapshot);
         Compilations compilations = Compilations.compileRules(snapshot);
+        if (compilations.getTarget().lacksReferenceOf(rules.bindings())) {
+            RestoreSession.requireAbsent(snapshot);
+        }
         long[] tableIds = compilations.listRelationIds();
         List<String> uncapturedTables = Triggers.findUncapturedTables(snapshot, tableIds, false);
         if (!uncapturedTables.isEmpty()) {

@@ -27,6 +27,13 @@ public record Compilation(
                         .equals(Bindings.parseJson(otherBindings).references());
     }
 
+    /** Returns whether the compilation that gave {@code otherBindings} follows a foreign key that this one does not. */
+    public boolean lacksReferenceOf(String otherBindings) {
+        List<SourceTable.Reference> keys = Bindings.parseJson(bindings).references();
+        return Bindings.parseJson(otherBindings).references().stream()
+                .anyMatch(other -> keys.stream().noneMatch(other::hasSameEnds));
+    }
+
     /** Returns the object id of each table of the definition's schema. */
     public long[] getRelationIds() {
         return identities.stream().mapToLong(TableIdentity::relationId).toArray();

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What offices must not receive while a change of the rules or the schema is pending or incomplete. */
 final class PendingChangeGuardTest {
@@ -128,6 +130,63 @@ final class PendingChangeGuardTest {
 
         cluster.runHelperCommand("accept-history").requireSuccess();
         relay.start();
+        fixture.awaitExactSlices();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void killedRestoreWithoutMarkerRemovesNothing(boolean isConfirmed) throws SQLException {
+        fixture.allowWarning("a restore has begun");
+        Path dumpFile = cluster.getDirectory().resolve("source.dump");
+        runProgram("pg_dump", "--format=custom", "--schema=public", "--file=" + dumpFile)
+                .requireSuccess();
+
+        try (Connection _ = fixture.beginTransaction("LOCK TABLE account IN ACCESS SHARE MODE")) {
+            CompletableFuture<CommandResult> restore =
+                    CompletableFuture.supplyAsync(() -> runProgram("pg_restore", "--clean", dumpFile.toString()));
+            Polling.waitUntil(
+                    "status reports the restore",
+                    ClusterFixture.TIMEOUT,
+                    () -> cluster.runHelperCommand("status").stdout().contains("a restore has begun"));
+            source.execute(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pg_restore' AND datname = current_database()");
+            assertThat(restore.join().exitStatus()).isNotZero();
+        }
+        assertThat(cluster.runHelperCommand("wait", "--timeout", "5s").exitStatus())
+                .isNotZero();
+        assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("own");
+
+        if (isConfirmed) {
+            fixture.installRules(RULES, "--allow-removal");
+        } else {
+            source.execute(
+                    "ALTER TABLE customer ADD FOREIGN KEY (list_id) REFERENCES price_list (number), ADD FOREIGN KEY (branch_id) REFERENCES branch");
+        }
+        Polling.waitUntil(
+                "deliveries continue",
+                ClusterFixture.TIMEOUT,
+                () -> cluster.runHelperCommand("wait").exitStatus() == 0);
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void droppedKeyStaysPendingWhileItsScriptWaitsForLock() throws SQLException {
+        CompletableFuture<Void> script;
+        try (Connection _ = fixture.beginTransaction("LOCK TABLE account IN ACCESS SHARE MODE")) {
+            script = CompletableFuture.runAsync(
+                    () -> source.execute("ALTER TABLE account DROP CONSTRAINT account_parent_id_fkey"));
+            Polling.waitUntil(
+                    "the script waits",
+                    ClusterFixture.TIMEOUT,
+                    () -> source.queryLong(
+                                    "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE datname = current_database() AND NOT granted")
+                            > 0);
+            fixture.commitSql(DROP_KEY);
+            assertWaitTimesOut("6s");
+            assertThat(office.queryRows("SELECT label FROM price_list")).containsExactly("own");
+        }
+        script.join();
+
         fixture.awaitExactSlices();
     }
 
