@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.model.MalformedDataException;
 import dev.slicerelay.model.SyntheticKey;
@@ -12,7 +13,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -22,29 +25,35 @@ import org.jspecify.annotations.Nullable;
  * What one compilation resolved and chose, and the next one continues from. Stored in the source as JSON. Table and
  * column ids are those of {@link Identities}.
  *
- * @param moneyFractionDigits of the source's currency at the last init
+ * @param moneyFractionDigits of the source's currency
+ * @param currencyOrigin where init read {@code moneyFractionDigits}; null in versions 1 and 2
  * @param identities of the {@linkplain #listBoundTables bound tables}, and of those that have been and still exist
  * @param approvedTableIds the tables that the last init reached; offices receive no other
  * @param keys the key columns of each captured table
  * @param references the followed foreign keys
  * @param tables by the table's name in the rules file
  * @param labels the enum labels that each predicate names, by {@link RulesFile.Where#index}
+ * @param predicates those that have {@code labels}, by the same index
  * @param deliveredTables what offices receive
  * @param maxRemovalPercents by table id
+ * @param officeId null in versions 1 and 2, and until the compilation has succeeded
  */
 record Bindings(
         int version,
         long catalogId,
         int moneyFractionDigits,
+        SourceCurrency.@Nullable Origin currencyOrigin,
         List<TableIdentity> identities,
         Set<Long> approvedTableIds,
         Map<Long, List<Integer>> keys,
         List<Reference> references,
         Map<String, BoundTable> tables,
         Map<Integer, List<BoundLabel>> labels,
+        Map<Integer, BoundPredicate> predicates,
         List<DeliveredTable> deliveredTables,
-        Map<Long, Double> maxRemovalPercents) {
-    private static final int VERSION = 2;
+        Map<Long, Double> maxRemovalPercents,
+        @Nullable BoundOfficeId officeId) {
+    private static final int VERSION = 3;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
     static Bindings createEmpty(long catalogId, int moneyFractionDigits) {
@@ -52,14 +61,44 @@ record Bindings(
                 VERSION,
                 catalogId,
                 moneyFractionDigits,
+                null,
                 new ArrayList<>(),
                 new TreeSet<>(),
                 new TreeMap<>(),
                 new ArrayList<>(),
                 new TreeMap<>(),
                 new TreeMap<>(),
+                new TreeMap<>(),
                 new ArrayList<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                null);
+    }
+
+    Bindings withCurrency(int fractionDigits, SourceCurrency.@Nullable Origin origin) {
+        return createCopy(fractionDigits, origin, officeId);
+    }
+
+    Bindings withOfficeId(BoundOfficeId newOfficeId) {
+        return createCopy(moneyFractionDigits, currencyOrigin, newOfficeId);
+    }
+
+    private Bindings createCopy(
+            int fractionDigits, SourceCurrency.@Nullable Origin origin, @Nullable BoundOfficeId newOfficeId) {
+        return new Bindings(
+                version,
+                catalogId,
+                fractionDigits,
+                origin,
+                identities,
+                approvedTableIds,
+                keys,
+                references,
+                tables,
+                labels,
+                predicates,
+                deliveredTables,
+                maxRemovalPercents,
+                newOfficeId);
     }
 
     static Bindings parseJson(@Nullable String json) {
@@ -70,6 +109,7 @@ record Bindings(
             JsonNode tree = MAPPER.readTree(json);
             return switch (tree.path("version").asInt()) {
                 case 1 -> migrateVersion1(tree);
+                case 2 -> MAPPER.treeToValue(migrateVersion2((ObjectNode) tree), Bindings.class);
                 case VERSION -> MAPPER.treeToValue(tree, Bindings.class);
                 default ->
                     throw new ConfigurationException(
@@ -102,6 +142,20 @@ record Bindings(
         Set<Long> tableIds = new TreeSet<>(approvedTableIds);
         tables.values().forEach(table -> tableIds.add(table.id));
         return tableIds;
+    }
+
+    private static ObjectNode migrateVersion2(ObjectNode tree) {
+        tree.put("version", VERSION).putObject("predicates");
+        for (JsonNode table : tree.path("tables")) {
+            table.withObjectProperty("droppedColumnNames");
+            table.withObjectProperty("excludedTables");
+            table.withArrayProperty("omittedColumnIds");
+        }
+        return tree;
+    }
+
+    Optional<TableIdentity> findIdentity(long tableId) {
+        return identities.stream().filter(identity -> identity.id() == tableId).findFirst();
     }
 
     /** Returns by table the columns that the rules file uses, or that hold a followed foreign key. */
@@ -142,8 +196,7 @@ record Bindings(
     /** Returns whether {@code column} is the one with {@code columnId}, or has taken its name. */
     private boolean isSuccessor(long tableId, int columnId, SourceColumn column) {
         return column.id() == columnId
-                || identities.stream()
-                        .filter(table -> table.id() == tableId)
+                || findIdentity(tableId).stream()
                         .flatMap(table -> table.findColumn(columnId).stream())
                         .anyMatch(earlier -> earlier.names().contains(column.name()));
     }
@@ -157,15 +210,29 @@ record Bindings(
      *
      * @param foreignKeys for each parent table, the referencing columns of the key that a rule without via uses
      * @param unfollowedKeyNames the constraints that {@code follow: false} has covered since init
+     * @param droppedColumnNames the names that each dropped column has had since init
+     * @param excludedTables the last known name of each relation that {@code exclude: true} has covered, by its object id
+     * @param omittedColumnIds the columns that include_columns omitted at init
      */
     record BoundTable(
             long id,
             Map<String, Integer> columns,
             Map<String, BoundExclusion> exclusions,
             Map<String, List<Integer>> foreignKeys,
-            Set<String> unfollowedKeyNames) {
+            Set<String> unfollowedKeyNames,
+            Map<String, List<String>> droppedColumnNames,
+            Map<Long, String> excludedTables,
+            SortedSet<Integer> omittedColumnIds) {
         static BoundTable createEmpty(long id) {
-            return new BoundTable(id, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+            return new BoundTable(
+                    id,
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeSet<>(),
+                    new TreeMap<>(),
+                    new TreeMap<>(),
+                    new TreeSet<>());
         }
     }
 
@@ -180,6 +247,26 @@ record Bindings(
             return new BoundExclusion(new TreeSet<>(), new ArrayList<>());
         }
     }
+
+    /**
+     * A predicate as the rules file has it.
+     *
+     * @param columnLabels all labels of each enum column that it names, by column id
+     */
+    record BoundPredicate(long tableId, String sql, Map<Integer, List<String>> columnLabels) {}
+
+    /**
+     * The column whose text the tokens store.
+     *
+     * @param labels those of its enum, by object id
+     */
+    record BoundOfficeId(
+            long tableId,
+            int columnId,
+            String columnName,
+            String typeName,
+            Attribute attribute,
+            Map<Long, String> labels) {}
 
     /** A row of pg_attribute. */
     record Attribute(long relationId, int number) {}

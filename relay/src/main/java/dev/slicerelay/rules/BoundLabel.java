@@ -4,15 +4,18 @@ import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An enum label that a predicate names. The predicate follows it through renames, as a view does.
  *
  * @param tokenIndex the index of the constant's first token in the predicate
- * @param objectId the label's row of pg_enum
+ * @param objectId the label's row of pg_enum, or {@link #NO_OBJECT} once that is gone or the constant is no longer an enum
  * @param literal a string literal for {@code text}
  */
 record BoundLabel(int tokenIndex, long objectId, String text, String literal) {
+    static final long NO_OBJECT = 0;
+
     static BoundLabel bindConstant(Connection connection, Expression.Constant constant, SourceType type, String text)
             throws SQLException {
         long objectId = Sql.queryFirstRow(
@@ -26,20 +29,31 @@ record BoundLabel(int tokenIndex, long objectId, String text, String literal) {
         return new BoundLabel(constant.tokenIndex(), objectId, text, constant.literal());
     }
 
-    /** Returns {@code predicate} with the current name of each label, or its last known one if {@code isRestored}. */
-    static String renameLabels(Connection connection, String predicate, List<BoundLabel> labels, boolean isRestored)
-            throws SQLException {
+    /** Returns this label with its current name or, if its row of pg_enum is gone, with its last one. */
+    BoundLabel followRename(Connection connection) throws SQLException {
+        return findText(connection, objectId)
+                .map(name -> name.equals(text) ? this : new BoundLabel(tokenIndex, objectId, name, quoteText(name)))
+                .orElseGet(this::withoutObject);
+    }
+
+    static Optional<String> findText(Connection connection, long objectId) throws SQLException {
+        return Sql.queryFirstRow(
+                connection, Sql.getResource(BoundLabel.class, "read-label.sql"), row -> row.getString(1), objectId);
+    }
+
+    /** Returns a string literal for a session with standard_conforming_strings. */
+    static String quoteText(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    /** Returns {@code predicate} with the literals of {@code labels}. */
+    static String replaceLabels(String predicate, List<BoundLabel> labels) {
         PredicateTokens tokens = new PredicateTokens(predicate);
-        for (BoundLabel label : labels) {
-            String literal = Sql.queryFirstRow(
-                            connection,
-                            Sql.getResource(BoundLabel.class, "read-renamed-label.sql"),
-                            row -> row.getString(1),
-                            isRestored ? 0 : label.objectId,
-                            label.text)
-                    .orElse(label.literal);
-            tokens.replaceNextString(label.tokenIndex, literal);
-        }
+        labels.forEach(label -> tokens.replaceNextString(label.tokenIndex, label.literal));
         return tokens.formatAll();
+    }
+
+    BoundLabel withoutObject() {
+        return new BoundLabel(tokenIndex, NO_OBJECT, text, literal);
     }
 }

@@ -3,6 +3,7 @@ package dev.slicerelay.rules;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 final class ExcludedColumns {
     private final Map<ColumnId, Origin> origins = new HashMap<>();
     private final Map<Long, Integer> tableLines = new HashMap<>();
+    private final Set<ColumnId> requiredColumns = new HashSet<>();
 
     /** Excludes a column. {@code fix} tells an operator how to include it. */
     void addColumn(SourceTable table, int columnId, int line, String fix) {
@@ -65,6 +67,7 @@ final class ExcludedColumns {
     /** Fails if any of {@code columnIds}, which {@code dependent} needs, is excluded. */
     void requireIncluded(SourceTable table, List<Integer> columnIds, String dependent) {
         for (int columnId : columnIds) {
+            requiredColumns.add(new ColumnId(table.id(), columnId));
             Origin origin = origins.get(new ColumnId(table.id(), columnId));
             if (origin != null) {
                 throw new RulesException(
@@ -74,6 +77,13 @@ final class ExcludedColumns {
                                 + " needs it; " + origin.fix);
             }
         }
+    }
+
+    /** Returns whether {@link #requireIncluded} has been called for the column, or one of {@code table}'s references uses it. */
+    boolean isRequired(SourceTable table, int columnId) {
+        return requiredColumns.contains(new ColumnId(table.id(), columnId))
+                || table.references().stream()
+                        .anyMatch(key -> key.childColumnIds().contains(columnId));
     }
 
     /** Fails if {@code table} inherits an excluded column and does not exclude it too. */

@@ -24,19 +24,28 @@ final class ExclusionResolver {
 
     private final NameResolver resolver;
     private final Identities identities;
+    private final Bindings previousBindings;
     private final ExcludedColumns excluded = new ExcludedColumns();
     private final List<FormerExclusion> formerExclusions = new ArrayList<>();
+    private final List<IncludedColumn> formerlyOmittedColumns = new ArrayList<>();
+    private final TableExclusions tableExclusions;
+
+    /** A column that the include_columns of {@code tableName} lists. */
+    private record IncludedColumn(Name tableName, TableColumn target) {}
 
     /** A column that {@code name} covered before this init. */
     private record FormerExclusion(Name tableName, Name name, TableColumn target, BoundExclusion binding) {}
 
-    ExclusionResolver(NameResolver resolver, Identities identities) {
+    ExclusionResolver(NameResolver resolver, Identities identities, Bindings previousBindings) {
+        this.previousBindings = previousBindings;
         this.resolver = resolver;
         this.identities = identities;
+        tableExclusions = new TableExclusions(resolver, identities, previousBindings, excluded);
     }
 
     ExcludedColumns resolveExclusions(List<Exclusion> exclusions, Refusals refusals) {
         exclusions.forEach(exclusion -> refusals.runStep(() -> resolveExclusion(exclusion, refusals)));
+        tableExclusions.releaseListedTables();
         return excluded;
     }
 
@@ -44,10 +53,8 @@ final class ExclusionResolver {
         Name tableName = exclusion.table();
         switch (exclusion.kind()) {
             case EXCLUDE ->
-                resolver.resolveUnlessDropped(tableName).ifPresent(table -> {
-                    requireBaseTable(exclusion);
-                    excluded.addTable(table, tableName.line());
-                });
+                tableExclusions.excludeTable(
+                        tableName, resolver.resolveUnlessDropped(tableName).map(_ -> requireBaseTable(exclusion)));
             case EXCLUDE_COLUMNS -> {
                 SourceTable table = requireBaseTable(exclusion);
                 exclusion.columns().forEach(name -> refusals.runStep(() -> excludeColumn(tableName, table, name)));
@@ -56,8 +63,9 @@ final class ExclusionResolver {
         }
     }
 
-    /** Refuses a file under which offices would receive a column that the same entry covered until it was renamed. */
+    /** Refuses a file under which offices would receive a table or a column that the same entry covered until it was renamed. */
     void requireRenamedColumnsExcluded(Predicate<SourceTable> isReplicated) {
+        tableExclusions.requireRenamedTablesExcluded(isReplicated);
         for (FormerExclusion former : formerExclusions) {
             SourceTable table = former.target.table();
             SourceColumn column = former.target.column();
@@ -114,6 +122,10 @@ final class ExclusionResolver {
                 targets.add(target);
             } else if (isOfReplacedTable) {
                 formerExclusions.add(new FormerExclusion(tableName, tableName, target, binding));
+            } else if (resolver.followsBindings()
+                    && included.contains(target.column())
+                    && previousBindings.approvedTableIds().contains(table.id())) {
+                formerlyOmittedColumns.add(new IncludedColumn(tableName, target));
             }
         }
         for (TableColumn target : targets) {
@@ -121,6 +133,43 @@ final class ExclusionResolver {
             addAttribute(binding, target);
         }
         resolver.getCurrentBinding(tableName).exclusions().put(OMITTED_COLUMNS_KEY, binding);
+        Set<Integer> omittedIds = resolver.getCurrentBinding(tableName).omittedColumnIds();
+        if (resolver.followsBindings()) {
+            resolver.findBinding(tableName, table)
+                    .ifPresent(previous -> omittedIds.addAll(previous.omittedColumnIds()));
+        } else {
+            targets.forEach(target -> omittedIds.add(target.column().id()));
+        }
+    }
+
+    /** Returns whether init omitted the attribute of {@code target}, which may have had another column id since. */
+    private boolean isOmittedSinceInit(Name tableName, TableColumn target) {
+        Set<Integer> omittedIds = resolver.getCurrentBinding(tableName).omittedColumnIds();
+        int number = identities.getAttribute(target.table(), target.column()).number();
+        return previousBindings
+                .findIdentity(target.table().id())
+                .flatMap(identity -> identity.findAttribute(number))
+                .filter(earlier -> omittedIds.contains(earlier.id()))
+                .isPresent();
+    }
+
+    /**
+     * Fails if a column that include_columns omitted has taken an included name. One that was added after init may replace a column that a
+     * rule or a key needs, which {@code excluded} knows once the rules are compiled.
+     */
+    void requireOmittedColumnsExcluded(Refusals refusals) {
+        for (IncludedColumn included : formerlyOmittedColumns) {
+            SourceTable table = included.target.table();
+            SourceColumn column = included.target.column();
+            if (isOmittedSinceInit(included.tableName, included.target) || !excluded.isRequired(table, column.id())) {
+                refusals.addError(
+                        new RulesException(
+                                included.tableName.line(),
+                                "an excluded column of table " + table.getDisplayName() + " was renamed to \""
+                                        + column.name()
+                                        + "\", which include_columns lists; give it another name, or run \"slicerelay init\" to send it"));
+            }
+        }
     }
 
     private Optional<BoundExclusion> findPreviousExclusion(Name tableName, String key) {

@@ -17,6 +17,9 @@ final class FollowedKeys {
     private final ExcludedColumns excluded;
     private final LongPredicate isApproved;
 
+    /** The keys that would be followed if init had reached their parents. */
+    private final List<Reference> keysAwaitingInit;
+
     /** {@code isApproved} tests whether offices may receive the table with an id. */
     FollowedKeys(
             Identities identities, DeclaredReferences declared, ExcludedColumns excluded, LongPredicate isApproved) {
@@ -25,6 +28,35 @@ final class FollowedKeys {
         this.isApproved = isApproved;
         this.declared = declared;
         catalog = declared.extendCatalog(identities.getCatalog());
+        keysAwaitingInit = catalog.tables().values().stream()
+                .flatMap(table -> table.references().stream())
+                .filter(key -> isApproved.test(key.childId()) && isIncluded(key) && !isApproved.test(key.parentId()))
+                .toList();
+    }
+
+    /** Excludes each column that is not among {@code deliveredTables} and references a table that awaits init, unless a key needs it. */
+    void withholdNewReferences(List<DeliveredTable> deliveredTables, int line) {
+        for (Reference key : keysAwaitingInit) {
+            SourceTable child = catalog.getTable(key.childId());
+            for (int columnId : key.childColumnIds()) {
+                boolean isDelivered = deliveredTables.stream()
+                        .anyMatch(table ->
+                                table.id() == child.id() && table.columns().containsKey(columnId));
+                if (!isDelivered && canExclude(child, columnId)) {
+                    excluded.addColumn(child, columnId, line, "run \"slicerelay init\"");
+                }
+            }
+        }
+    }
+
+    private boolean canExclude(SourceTable table, int columnId) {
+        return !table.inherited()
+                && !table.getColumn(columnId).isPartitionKey()
+                && !excluded.chooseKey(table).contains(columnId)
+                && catalog.tables().values().stream()
+                        .flatMap(child -> child.references().stream())
+                        .noneMatch(key -> key.parentId() == table.id()
+                                && key.parentColumnIds().contains(columnId));
     }
 
     /** Returns the catalog with all foreign keys and declared references. */
@@ -63,9 +95,8 @@ final class FollowedKeys {
 
     /** Returns the names of the tables that {@code tableIds} reference, and that are neither approved nor excluded. */
     List<String> listTablesAwaitingInit(List<Long> tableIds) {
-        return tableIds.stream()
-                .flatMap(id -> catalog.getTable(id).references().stream())
-                .filter(key -> isIncluded(key) && !isApproved.test(key.parentId()))
+        return keysAwaitingInit.stream()
+                .filter(key -> tableIds.contains(key.childId()))
                 .map(key -> catalog.getTable(key.parentId()).getDisplayName())
                 .distinct()
                 .sorted()

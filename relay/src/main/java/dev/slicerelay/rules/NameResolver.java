@@ -105,9 +105,50 @@ final class NameResolver {
     private Optional<SourceColumn> findColumn(Name tableName, Name name) {
         Optional<SourceColumn> column = findBoundColumn(tableName, name)
                 .filter(_ -> followsBindings)
-                .or(() -> resolveTable(tableName).findColumn(name));
+                .or(() -> resolveTable(tableName).findColumn(name))
+                .or(() -> listFormerNames(tableName, name).stream()
+                        .flatMap(former -> resolveTable(tableName).findColumn(former).stream())
+                        .findFirst());
+        if (column.isEmpty() && followsBindings) {
+            getCurrentBinding(tableName).droppedColumnNames().put(name.text(), listFormerNames(tableName, name));
+        }
         column.ifPresent(found -> getCurrentBinding(tableName).columns().put(name.text(), found.id()));
         return column;
+    }
+
+    /** Returns the names that the column bound to {@code name} has had since init. It may have been dropped. */
+    private List<String> listFormerNames(Name tableName, Name name) {
+        return findBinding(tableName, resolveTable(tableName))
+                .filter(_ -> followsBindings)
+                .flatMap(binding -> Optional.ofNullable(binding.columns().get(name.text()))
+                        .flatMap(columnId ->
+                                previous.findIdentity(binding.id()).flatMap(table -> table.findColumn(columnId)))
+                        .map(TableIdentity.ColumnIdentity::names)
+                        .or(() ->
+                                Optional.ofNullable(binding.droppedColumnNames().get(name.text()))))
+                .orElse(List.of());
+    }
+
+    /** Keeps until the next init the bindings that a dropped table has left unresolved, because it may be created again. */
+    void keepUnresolvedBindings() {
+        if (followsBindings) {
+            previous.tables().forEach((name, earlier) -> {
+                BoundTable binding = current.tables().computeIfAbsent(name, _ -> earlier);
+                earlier.columns().forEach((column, id) -> {
+                    if (binding.id() == earlier.id()
+                            && !binding.droppedColumnNames().containsKey(column)) {
+                        binding.columns().putIfAbsent(column, id);
+                    }
+                });
+            });
+        }
+    }
+
+    /** Returns whether {@code table} has been resolved under a name that the previous rules did not have. */
+    boolean hasNewName(SourceTable table) {
+        return current.tables().entrySet().stream()
+                .anyMatch(entry -> entry.getValue().id() == table.id()
+                        && !previous.tables().containsKey(entry.getKey()));
     }
 
     private Optional<SourceTable> findBoundTable(Name name) {

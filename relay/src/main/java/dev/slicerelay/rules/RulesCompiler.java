@@ -31,12 +31,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RulesCompiler {
 
+    private final Connection connection;
     private final RulesFile file;
     private final Bindings previous;
     private final Bindings current;
     private final Identities identities;
     private final FollowedKeys followedKeys;
     private final NameResolver resolver;
+    private final ExclusionResolver exclusions;
     private final ExcludedColumns excluded;
     private final Map<Long, Integer> ruleLines = new HashMap<>();
     private final SchemaBuilder builder;
@@ -58,6 +60,7 @@ public final class RulesCompiler {
             boolean retainsKeys)
             throws SQLException {
 
+        this.connection = connection;
         this.file = file;
         previous = Bindings.parseJson(bindings);
         if (followsBindings && previous.approvedTableIds().isEmpty()) {
@@ -65,11 +68,10 @@ public final class RulesCompiler {
                     "an earlier release installed the rules; run: slicerelay init --source URL --rules FILE");
         }
         identities = new Identities(CatalogReader.readCatalog(connection), previous);
-        current = Bindings.createEmpty(
-                identities.getCatalog().id(),
-                followsBindings ? previous.moneyFractionDigits() : SourceCurrency.readFractionDigits(connection));
+        current = createBindings(followsBindings);
         resolver = new NameResolver(identities.getCatalog(), previous, current, followsBindings);
-        whereCompiler = new WhereCompiler(connection, resolver, previous, current);
+        whereCompiler =
+                new WhereCompiler(connection, resolver, new InstalledLabels(connection, previous, identities), current);
         Optional<SourceTable> offices = refusals.tryStep(() -> resolver.resolveTable(file.getOfficesTable()));
         for (RuleEntry entry : file.getEntries()) {
             refusals.runStep(() -> {
@@ -77,7 +79,7 @@ public final class RulesCompiler {
                 entries.add(entry);
             });
         }
-        ExclusionResolver exclusions = new ExclusionResolver(resolver, identities);
+        exclusions = new ExclusionResolver(resolver, identities, previous);
         excluded = exclusions.resolveExclusions(file.getExclusions(), refusals);
         ruleLines.forEach((id, line) -> refusals.runStep(
                 () -> excluded.requireTableIncluded(identities.getCatalog().getTable(id), line)));
@@ -87,6 +89,8 @@ public final class RulesCompiler {
         if (followsBindings) {
             refusals.requireNone();
             followedKeys.requireCounterparts(previous.references());
+            followedKeys.withholdNewReferences(
+                    previous.deliveredTables(), file.getOfficesTable().line());
         }
         Catalog catalog = retainsKeys ? followedKeys.retainKeys(previous.references()) : followedKeys.filterCatalog();
         TableValidator validator = new TableValidator(
@@ -112,6 +116,15 @@ public final class RulesCompiler {
                         validator.getOfficeIdColumn(
                                 table, file.getOfficesTable().line()))))
                 .orElse(null);
+    }
+
+    private Bindings createBindings(boolean followsBindings) throws SQLException {
+        Bindings empty = Bindings.createEmpty(identities.getCatalog().id(), 0);
+        if (followsBindings) {
+            return empty.withCurrency(previous.moneyFractionDigits(), previous.currencyOrigin());
+        }
+        SourceCurrency.SessionDefault currency = SourceCurrency.readSessionDefault(connection);
+        return empty.withCurrency(currency.fractionDigits(), currency.origin());
     }
 
     /** Returns whether offices may receive the table with {@code tableId}. */
@@ -153,12 +166,18 @@ public final class RulesCompiler {
             compileReferenceWhere(key).ifPresent(where -> wheres.put(key, where));
         }
         file.getRemovalLimits().forEach(limit -> refusals.runStep(() -> limit.bindTable(resolver, builder, current)));
+        exclusions.requireOmittedColumnsExcluded(refusals);
         refusals.requireNone();
+        resolver.keepUnresolvedBindings();
         SourceTable offices = requireNonNull(officeId).table();
-        return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, rules);
+        Bindings.BoundOfficeId boundId = new OfficeIdGuard(
+                        connection, identities, officeId, file.getOfficesTable().line())
+                .bindOfficeId(previous.officeId(), !resolver.followsBindings());
+        return createCompilation(builder.buildSchema(offices, officeId.column(), wheres), offices, boundId, rules);
     }
 
-    private Compilation createCompilation(Schema schema, SourceTable offices, List<Rule> rules) {
+    private Compilation createCompilation(
+            Schema schema, SourceTable offices, Bindings.BoundOfficeId boundId, List<Rule> rules) {
         boolean replicated = builder.getTableIndex(offices) >= 0;
         int officesTable =
                 replicated ? builder.getTableIndex(offices) : schema.tables().size() - 1;
@@ -171,7 +190,7 @@ public final class RulesCompiler {
         recordSchema(schema);
         return new Compilation(
                 definition,
-                current.formatJson(),
+                current.withOfficeId(boundId).formatJson(),
                 schema.tables().stream()
                         .map(table -> identities.getIdentity(table.id()))
                         .toList(),
@@ -272,6 +291,10 @@ public final class RulesCompiler {
                     entry.argument().line(),
                     "the office_column of table " + table.getDisplayName() + " cannot be matched with the key of table "
                             + requireNonNull(officeId).table().getDisplayName() + ": " + refusal.get());
+        }
+        if (officeId != null && resolver.followsBindings()) {
+            OfficeIdGuard.requireOfficeReference(
+                    table, column, officeId, previous, entry.argument().line());
         }
         return builder.getColumnIndex(table, column.id());
     }

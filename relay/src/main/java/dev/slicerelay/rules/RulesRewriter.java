@@ -21,8 +21,7 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * dropped object stays, so that init reports it. The rules need not compile.
  */
 public final class RulesRewriter {
-    private final Connection connection;
-    private final Bindings bindings;
+    private final InstalledLabels labels;
     private final Identities identities;
     private final NameResolver boundNames;
     private final NameResolver currentNames;
@@ -34,10 +33,9 @@ public final class RulesRewriter {
     private int whereCount;
 
     private RulesRewriter(Connection connection, Bindings bindings, YamlEditor editor) throws SQLException {
-        this.connection = connection;
-        this.bindings = bindings;
         this.editor = editor;
         identities = new Identities(CatalogReader.readCatalog(connection), bindings);
+        labels = new InstalledLabels(connection, bindings, identities);
         boundNames = new NameResolver(identities.getCatalog(), bindings, Bindings.createEmpty(0, 0), true);
         currentNames = new NameResolver(identities.getCatalog(), bindings, Bindings.createEmpty(0, 0), false);
     }
@@ -146,11 +144,7 @@ public final class RulesRewriter {
     }
 
     private void rewriteWhere(Name table, ScalarNode node) throws SQLException {
-        String sql = BoundLabel.renameLabels(
-                connection,
-                node.getValue(),
-                bindings.labels().getOrDefault(whereCount++, List.of()),
-                identities.isRestored());
+        String sql = labels.formatPredicate(node.getValue(), whereCount++).orElse(node.getValue());
         Optional<String> current = formatPredicate(sql, name -> boundNames.resolveColumn(table, name));
         Optional<String> written = formatPredicate(
                 node.getValue(),

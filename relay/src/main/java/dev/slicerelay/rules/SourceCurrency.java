@@ -6,14 +6,58 @@ import dev.slicerelay.model.MoneyText;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** The meaning of money in the source's ordinary sessions. */
-final class SourceCurrency {
+public final class SourceCurrency {
     private SourceCurrency() {}
 
+    /** Which sessions share a value of lc_monetary. */
+    enum Scope {
+        /** Those of every role that has no setting of its own. */
+        DATABASE,
+        ROLE,
+        /** Only those with the same connection options. */
+        CLIENT
+    }
+
+    /** The session from which a currency was read. */
+    record Origin(String role, Scope scope) {
+        /** Returns whether a session with {@code other} sees what a new session with this origin would. */
+        boolean isSharedWith(Origin other) {
+            return scope != Scope.CLIENT
+                    && other.scope != Scope.CLIENT
+                    && (role.equals(other.role) || (scope == Scope.DATABASE && other.scope == Scope.DATABASE));
+        }
+    }
+
+    record SessionDefault(int fractionDigits, Origin origin) {}
+
+    /** Returns {@code bindings} with the currency of {@code newSession}, if that differs and init's session would now have it too. */
+    public static Optional<String> updateBindings(Connection newSession, String bindings) throws SQLException {
+        Bindings installed = Bindings.parseJson(bindings);
+        SessionDefault current = readSessionDefault(newSession);
+        return Optional.ofNullable(installed.currencyOrigin())
+                .filter(origin -> origin.isSharedWith(current.origin)
+                        && current.fractionDigits != installed.moneyFractionDigits())
+                .map(origin -> origin.role.equals(current.origin.role) ? current.origin : origin)
+                .map(origin ->
+                        installed.withCurrency(current.fractionDigits, origin).formatJson());
+    }
+
     static int readFractionDigits(Connection connection) throws SQLException {
-        return Sql.queryOneRow(
-                connection, Sql.getResource(SourceCurrency.class, "read-money-digits.sql"), row -> row.getInt(2));
+        return readSessionDefault(connection).fractionDigits;
+    }
+
+    static SessionDefault readSessionDefault(Connection connection) throws SQLException {
+        return Sql.queryOneRow(connection, Sql.getResource(SourceCurrency.class, "read-money-digits.sql"), row -> {
+            Scope scope = switch (row.getString("source")) {
+                case "client" -> Scope.CLIENT;
+                case "user", "database user" -> Scope.ROLE;
+                default -> Scope.DATABASE;
+            };
+            return new SessionDefault(row.getInt("digits"), new Origin(row.getString("role_name"), scope));
+        });
     }
 
     /** Returns SQL for the value of {@code column}. PostgreSQL converts money to its amount, so that {@link MoneyText} can be checked. */
@@ -21,8 +65,8 @@ final class SourceCurrency {
         String value = alias + "." + Statements.quoteIdentifier(column.name());
         if (MoneyText.isMoney(column) && fractionDigits != MoneyText.C_LOCALE_FRACTION_DIGITS + column.scale()) {
             throw new IllegalStateException("lc_monetary gives column " + column.name() + " " + fractionDigits
-                    + " fractional digits, but gave it " + (MoneyText.C_LOCALE_FRACTION_DIGITS + column.scale())
-                    + " at the last init; run init again");
+                    + " fractional digits, but offices receive " + (MoneyText.C_LOCALE_FRACTION_DIGITS + column.scale())
+                    + "; if that lasts while a relay is running, run init again");
         }
         return column.sqlType().equals("money")
                 ? "(" + value + "::numeric * 1e" + (MoneyText.C_LOCALE_FRACTION_DIGITS - fractionDigits) + ")"

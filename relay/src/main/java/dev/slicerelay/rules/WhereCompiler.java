@@ -4,11 +4,17 @@ import dev.slicerelay.model.Column;
 import dev.slicerelay.model.ForeignKey;
 import dev.slicerelay.model.condition.BoundCondition;
 import dev.slicerelay.model.condition.Condition;
+import dev.slicerelay.rules.Bindings.BoundPredicate;
 import dev.slicerelay.source.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.postgresql.util.PSQLException;
@@ -25,13 +31,13 @@ final class WhereCompiler {
 
     private final Connection connection;
     private final NameResolver resolver;
-    private final Bindings previous;
+    private final InstalledLabels installedLabels;
     private final Bindings current;
 
-    WhereCompiler(Connection connection, NameResolver resolver, Bindings previous, Bindings current) {
+    WhereCompiler(Connection connection, NameResolver resolver, InstalledLabels installedLabels, Bindings current) {
         this.connection = connection;
         this.resolver = resolver;
-        this.previous = previous;
+        this.installedLabels = installedLabels;
         this.current = current;
     }
 
@@ -80,14 +86,19 @@ final class WhereCompiler {
 
     private ForeignKey.Where compilePredicate(
             SourceTable table, RulesFile.Where where, Function<Name, SourceColumn> resolveColumn) throws SQLException {
-        List<BoundLabel> labels =
-                resolver.followsBindings() ? previous.labels().getOrDefault(where.index(), List.of()) : List.of();
-        PredicateParser parser = new PredicateParser(
-                BoundLabel.renameLabels(connection, where.sql(), labels, previous.catalogId() != current.catalogId()),
-                name -> new Expression.ColumnReference(resolveColumn.apply(new Name(name, where.line()))));
+        if (!resolver.followsBindings()) {
+            installedLabels.requireCurrentNames(table, where);
+        }
+        List<BoundLabel> labels = resolver.followsBindings() ? installedLabels.followLabels(where.index()) : List.of();
+        Set<SourceColumn> columns = new LinkedHashSet<>();
+        PredicateParser parser = new PredicateParser(BoundLabel.replaceLabels(where.sql(), labels), name -> {
+            SourceColumn column = resolveColumn.apply(new Name(name, where.line()));
+            columns.add(column);
+            return new Expression.ColumnReference(column);
+        });
         PredicateCompiler compiler = new PredicateCompiler(connection);
         Condition condition = compiler.compileCondition(parser.parsePredicate());
-        current.labels().put(where.index(), compiler.getLabels());
+        recordLabels(table, where, columns, compiler.getLabels(), labels);
         if (!resolver.followsBindings()) {
             // PostgreSQL must accept the predicate too. This locks the table, so relays do not repeat it.
             String probe = "SELECT FROM " + table.getSqlName() + " WHERE " + parser.formatSql() + " LIMIT 0";
@@ -99,5 +110,27 @@ final class WhereCompiler {
                             : "SAVEPOINT probe;" + probe + "; ROLLBACK TO probe; RELEASE probe");
         }
         return new ForeignKey.Where(parser.formatSql(), condition);
+    }
+
+    /** Records {@code enumLabels}, and the last names of those {@code followedLabels} whose constants are no longer enums. */
+    private void recordLabels(
+            SourceTable table,
+            RulesFile.Where where,
+            Set<SourceColumn> columns,
+            List<BoundLabel> enumLabels,
+            List<BoundLabel> followedLabels) {
+        List<BoundLabel> labels = new ArrayList<>(enumLabels);
+        followedLabels.stream()
+                .filter(label -> enumLabels.stream().noneMatch(other -> other.tokenIndex() == label.tokenIndex()))
+                .forEach(label -> labels.add(label.withoutObject()));
+        current.labels().put(where.index(), labels);
+        if (!labels.isEmpty()) {
+            Map<Integer, List<String>> columnLabels = new TreeMap<>();
+            columns.stream()
+                    .filter(column -> !column.type().enumLabels().isEmpty())
+                    .forEach(column ->
+                            columnLabels.put(column.id(), column.type().enumLabels()));
+            current.predicates().put(where.index(), new BoundPredicate(table.id(), where.sql(), columnLabels));
+        }
     }
 }

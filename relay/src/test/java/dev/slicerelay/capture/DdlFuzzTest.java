@@ -57,8 +57,27 @@ class DdlFuzzTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void sinkEqualsSourceAtEachHorizon(long seed) throws SQLException {
-        DdlWorkload workload = new DdlWorkload(seed, Boolean.getBoolean("ddlFuzz.crashes"));
-        Database database = server.createDatabase("seed_" + seed);
+        runWorkload(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void sinkEqualsSourceThroughMigrations(long seed) throws SQLException {
+        runWorkload(seed, true);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void rulesKeepTheirMeaningThroughMigrations(long seed) throws SQLException {
+        Database database = server.createDatabase("rules_" + seed);
+        new RulesMigrationTrial(database, seed).runMigrations();
+        server.getDatabase("postgres").execute("DROP DATABASE rules_" + seed + " (FORCE)");
+    }
+
+    private static void runWorkload(long seed, boolean hasMigrations) throws SQLException {
+        DdlWorkload workload = new DdlWorkload(seed, Boolean.getBoolean("ddlFuzz.crashes"), hasMigrations);
+        String name = (hasMigrations ? "migration_" : "seed_") + seed;
+        Database database = server.createDatabase(name);
         database.execute(workload.generateSchema());
         TestFeed.installRules(database, TestFeed.formatRules("t"));
         List<String> executedSteps = new ArrayList<>();
@@ -74,7 +93,7 @@ class DdlFuzzTest {
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed + " failed after: " + String.join(" | ", executedSteps), e);
         }
-        server.getDatabase("postgres").execute("DROP DATABASE seed_" + seed + " (FORCE)");
+        server.getDatabase("postgres").execute("DROP DATABASE " + name + " (FORCE)");
     }
 
     private static final class Trial implements AutoCloseable {

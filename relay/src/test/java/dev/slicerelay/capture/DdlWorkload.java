@@ -31,14 +31,25 @@ final class DdlWorkload {
             .collect(Collectors.groupingBy(
                     parts -> parts[0], TreeMap::new, Collectors.mapping(parts -> parts[1], Collectors.toList())));
     private static final Map<String, String> ABBREVIATIONS = Map.of(
-            "add", "ALTER TABLE t ADD {column}",
-            "retype", "ALTER TABLE t ALTER {column} TYPE",
-            "update", "UPDATE t SET {column} = {value} WHERE id % 3 = {key} % 3",
-            "touch", "UPDATE t SET version = version + 1 WHERE id % 3 = {key} % 3",
-            "insert", "INSERT INTO t (id) VALUES ({key}) ON CONFLICT DO NOTHING",
-            "create", "CREATE TABLE {leaf} PARTITION OF t {bounds}",
-            "attach", "ALTER TABLE t ATTACH PARTITION {leaf} {bounds}",
-            "detach", "ALTER TABLE t DETACH PARTITION {leaf}");
+            "add",
+            "ALTER TABLE t ADD {column}",
+            "retype",
+            "ALTER TABLE t ALTER {column} TYPE",
+            "update",
+            "UPDATE t SET {column} = {value} WHERE id % 3 = {key} % 3",
+            "touch",
+            "UPDATE t SET version = version + 1 WHERE id % 3 = {key} % 3",
+            "insert",
+            "INSERT INTO t (id) VALUES ({key}) ON CONFLICT DO NOTHING",
+            "create",
+            "CREATE TABLE {leaf} PARTITION OF t {bounds}",
+            "attach",
+            "ALTER TABLE t ATTACH PARTITION {leaf} {bounds}",
+            "detach",
+            "ALTER TABLE t DETACH PARTITION {leaf}",
+            "copy",
+            "DROP TABLE IF EXISTS u; CREATE TABLE u (LIKE t INCLUDING ALL, FOREIGN KEY (referenced_id) REFERENCES referenced);"
+                    + " INSERT INTO u SELECT * FROM t WHERE id <> {key}");
     private static final List<String> PRIMARY_KEYS =
             List.of("id", "id", "tag, id", "id, created_at, token", "kind, id");
     private static final List<ColumnFamily> FAMILIES = List.of(
@@ -77,17 +88,19 @@ final class DdlWorkload {
     /** Columns named {@code name} and {@code name}2, the types to convert them between, and literals. Semicolons separate those. */
     private record ColumnFamily(String name, String types, String values) {}
 
-    DdlWorkload(long seed, boolean canCrash) {
+    /** {@code hasMigrations} adds operations that replace enums, columns and tables. */
+    DdlWorkload(long seed, boolean canCrash, boolean hasMigrations) {
         random = new SplittableRandom(seed);
         isPartitioned = seed % 2 == 1;
         List<String> candidates = new ArrayList<>(OPERATIONS.keySet());
-        candidates.removeIf(group -> group.equals("dml")
+        candidates.removeIf(group -> List.of("dml", "migration").contains(group)
                 || (group.equals("partition") && !isPartitioned)
                 || (group.equals("crash") && !canCrash)
                 || (List.of("catalog", "swap").contains(group) && seed % 10 > 1));
         Collections.shuffle(candidates, random);
         groups = new ArrayList<>(candidates.subList(0, random.nextInt(2, 6)));
         groups.addAll(List.of("dml", "dml"));
+        groups.addAll(Collections.nCopies(hasMigrations ? groups.size() : 0, "migration"));
         families = List.of(choose(FAMILIES), choose(FAMILIES));
     }
 

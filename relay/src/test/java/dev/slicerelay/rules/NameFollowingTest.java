@@ -218,7 +218,7 @@ final class NameFollowingTest {
         applyMigration(
                 "ALTER TABLE price ADD edited_by int REFERENCES staff, ADD FOREIGN KEY (branch_id) REFERENCES branch");
         assertThat(getTableNames()).containsExactly("product", "price");
-        assertThat(getColumnNames("price")).contains("edited_by");
+        assertThat(getColumnNames("price")).contains("branch_id").doesNotContain("edited_by");
         assertThat(installed.tablesAwaitingInit()).containsExactly("branch", "staff");
 
         runInit(RULES + "  staff: {exclude: true}");

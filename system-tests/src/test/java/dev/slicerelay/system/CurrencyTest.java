@@ -1,10 +1,11 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.FaultWarnings;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.PostgresServer;
 import java.util.List;
@@ -69,13 +70,27 @@ class CurrencyTest {
         cluster.runHelperCommand("verify").requireSuccess();
 
         fixture.commitSql("ALTER DATABASE central SET lc_monetary = 'C'");
-        CommandResult verification = cluster.runHelperCommand("verify");
-        assertThat(verification.exitStatus()).isOne();
-        assertThat(verification.stdout() + verification.stderr()).contains("lc_monetary", "run init");
-        fixture.installRules(RULES);
+        awaitAmounts(sqlite, "$1.00|15", "$2.00|-12345.67");
         cluster.waitForOffices(cluster.getOffices());
-        assertThat(sqlite.queryRows("SELECT threshold, amount FROM fee ORDER BY 1"))
-                .containsExactly("$1.00|15", "$2.00|-12345.67");
         cluster.runHelperCommand("verify").requireSuccess();
+
+        fixture.commitSql("ALTER DATABASE central RESET lc_monetary");
+        fixture.getSource().execute("ALTER SYSTEM SET lc_monetary = 'ja_JP.UTF-8'");
+        fixture.getSource().execute("SELECT pg_reload_conf()");
+        awaitAmounts(sqlite, "100|1500", "200|-1234567");
+
+        fixture.allowWarning(FaultWarnings.LOST_RELAY);
+        cluster.getRelays().getFirst().stop();
+        fixture.commitSql("ALTER ROLE CURRENT_USER IN DATABASE central SET lc_monetary = 'C'");
+        cluster.getRelays().getFirst().start();
+        awaitAmounts(sqlite, "$1.00|15", "$2.00|-12345.67");
+        cluster.waitForOffices(cluster.getOffices());
+        cluster.runHelperCommand("verify").requireSuccess();
+    }
+
+    private static void awaitAmounts(Database office, String... expectedRows) {
+        await().atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(() -> assertThat(office.queryRows("SELECT threshold, amount FROM fee ORDER BY 1"))
+                        .containsExactly(expectedRows));
     }
 }

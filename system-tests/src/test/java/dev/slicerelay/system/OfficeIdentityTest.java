@@ -1,6 +1,7 @@
 package dev.slicerelay.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
@@ -34,6 +35,33 @@ final class OfficeIdentityTest {
                 .containsExactly("true");
         cluster.runHelperCommand("pause", "--office", "LEEDS").requireSuccess();
         assertThat(cluster.runHelperCommand("wait").stdout()).contains("Paused offices: Leeds");
+    }
+
+    @Test
+    void movedKeyPausesUntilTokenIsRevoked() {
+        fixture.allowWarning("the key of table branch has moved");
+        Database office = startOffice("2", """
+                CREATE TABLE branch (id int PRIMARY KEY); INSERT INTO branch VALUES (2), (7);
+                CREATE TABLE customer (id int PRIMARY KEY, branch_id int REFERENCES branch); INSERT INTO customer VALUES (1, 2), (2, 7)""");
+
+        source.execute("""
+                BEGIN; ALTER TABLE branch DROP CONSTRAINT branch_pkey CASCADE; ALTER TABLE branch ADD number serial PRIMARY KEY;
+                UPDATE customer SET branch_id = number FROM branch WHERE branch.id = branch_id;
+                ALTER TABLE customer ADD FOREIGN KEY (branch_id) REFERENCES branch; COMMIT""");
+
+        assertThat(cluster.runHelperCommand("wait", "--timeout", "5s").exitStatus())
+                .isNotZero();
+        assertThat(office.queryRows("SELECT id FROM customer")).containsExactly("1");
+        assertThat(cluster.runHelperCommand("status").stdout()).contains("offices [2] may denote other rows");
+        cluster.getOffices().getFirst().stop();
+        cluster.runHelperCommand("token", "revoke", "--office", "2").requireSuccess();
+        await().atMost(ClusterFixture.TIMEOUT)
+                .until(() -> source.queryLong(
+                                "SELECT count(*) FROM slicerelay.installation WHERE bindings LIKE '%\"number\"]%'")
+                        > 0);
+        Database renumbered = cluster.startOffice("1", DatabaseKind.SQLITE).getDatabase();
+        cluster.runHelperCommand("wait", "--office", "1").requireSuccess();
+        assertThat(renumbered.queryRows("SELECT id FROM customer")).containsExactly("1");
     }
 
     private Database startOffice(String officeId, String schema) {

@@ -75,7 +75,7 @@ final class SwapMigrationTest {
 
         assertThat(fixture.getOffices()).allSatisfy(office -> {
             assertThat(readColumnNames(office, "region")).isEmpty();
-            assertThat(readColumnNames(office, "price")).contains("region_id");
+            assertThat(readColumnNames(office, "price")).contains("id").doesNotContain("region_id");
             assertThat(readColumnNames(office, "product")).doesNotContain("upper_cost");
         });
         assertThat(cluster.runCommand("status").stdout()).contains("Table region awaits init");

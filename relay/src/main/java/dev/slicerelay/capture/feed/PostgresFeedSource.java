@@ -7,6 +7,7 @@ import dev.slicerelay.capture.CaptureConnections;
 import dev.slicerelay.capture.CatalogRecorder;
 import dev.slicerelay.capture.CatalogState;
 import dev.slicerelay.capture.ChangeSink;
+import dev.slicerelay.capture.CurrencyWatcher;
 import dev.slicerelay.capture.Definitions;
 import dev.slicerelay.capture.FeedPoint;
 import dev.slicerelay.capture.FeedSource;
@@ -53,6 +54,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
 
     private static final long VACUUM_POLL_MILLIS = 2_000;
+    private static final long CURRENCY_POLL_MILLIS = 1_000;
 
     private final Source source;
     private final Options options;
@@ -108,6 +110,7 @@ public final class PostgresFeedSource implements FeedSource, AutoCloseable {
     public void startMaintenance() {
         maintainer.start();
         maintainer.scheduleTask(vacuums::observeVacuums, VACUUM_POLL_MILLIS);
+        maintainer.scheduleTask(new CurrencyWatcher(source)::checkCurrency, CURRENCY_POLL_MILLIS);
         triggerUpgrader.start();
     }
 

@@ -1,0 +1,180 @@
+package dev.slicerelay.rules;
+
+import dev.slicerelay.io.Statements;
+import dev.slicerelay.model.CaseFolding;
+import dev.slicerelay.rules.Bindings.BoundOfficeId;
+import dev.slicerelay.rules.Identities.TableColumn;
+import dev.slicerelay.source.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a catalog in which a token could denote another office. A token stores its office's id as text, and that text can change
+ * without a write to the row: when the key of the offices table moves to another column or type, or when an enum label is renamed.
+ */
+final class OfficeIdGuard {
+    private final Connection connection;
+    private final Identities identities;
+    private final SourceTable table;
+    private final SourceColumn column;
+    private final int line;
+
+    /** The ids of one row of the offices table. {@code previousId} is null if it is unknown. */
+    private record RowIds(@Nullable String previousId, String currentId) {}
+
+    /** An office with a valid token. {@code hadRow} is what a relay last saw. */
+    private record TokenOffice(String id, boolean hadRow) {}
+
+    OfficeIdGuard(Connection connection, Identities identities, TableColumn officeId, int line) {
+        this.connection = connection;
+        this.identities = identities;
+        this.line = line;
+        table = officeId.table();
+        column = officeId.column();
+    }
+
+    /**
+     * Returns the binding that follows {@code previous}, or throws {@link RulesException}. If the previous id column is gone, {@code
+     * isInit} confirms that a column of the same name has the same ids.
+     */
+    BoundOfficeId bindOfficeId(@Nullable BoundOfficeId previous, boolean isInit) throws SQLException {
+        Map<Long, String> labels = new TreeMap<>();
+        if (!column.type().enumLabels().isEmpty()) {
+            Sql.queryRows(
+                            connection,
+                            Sql.getResource(OfficeIdGuard.class, "read-type-labels.sql"),
+                            row -> Map.entry(row.getLong(1), row.getString(2)),
+                            column.type().name())
+                    .forEach(label -> labels.put(label.getKey(), label.getValue()));
+        }
+        BoundOfficeId current = new BoundOfficeId(
+                table.id(),
+                column.id(),
+                column.name(),
+                column.type().name(),
+                identities.getAttribute(table, column),
+                labels);
+        if (previous != null && previous.tableId() == table.id() && !previous.equals(current)) {
+            requireSameOffices(previous, current, isInit);
+        }
+        return current;
+    }
+
+    /** Fails if the foreign key of an {@code officeColumn} has moved away from {@code officeId}, because its values are no longer ids. */
+    static void requireOfficeReference(
+            SourceTable child, SourceColumn officeColumn, TableColumn officeId, Bindings previous, int line) {
+        SourceTable offices = officeId.table();
+        List<SourceTable.Reference> keys = child.references().stream()
+                .filter(key ->
+                        key.parentId() == offices.id() && key.childColumnIds().equals(List.of(officeColumn.id())))
+                .toList();
+        if (!keys.isEmpty()
+                && keys.stream()
+                        .allMatch(key -> !key.parentColumnIds()
+                                        .contains(officeId.column().id())
+                                && previous.hasOtherParentColumns(key, offices))) {
+            throw new RulesException(
+                    line,
+                    "the office_column of table " + child.getDisplayName() + " now references "
+                            + offices.getColumnNames(keys.getFirst().parentColumnIds()) + " of table "
+                            + offices.getDisplayName()
+                            + ", which is not the office id; complete the migration, or " + NameResolver.RERUN_INIT);
+        }
+    }
+
+    private void requireSameOffices(BoundOfficeId previous, BoundOfficeId current, boolean isInit) throws SQLException {
+        Optional<SourceColumn> previousColumn =
+                identities.findReplacedTable(table.id()).isPresent()
+                        ? table.findColumn(previous.columnId())
+                        : identities.findColumn(previous.attribute()).map(TableColumn::column);
+        boolean isSameColumn = previousColumn.equals(Optional.of(column));
+        boolean keepsLabels = identities.isRestored()
+                ? current.labels().values().containsAll(previous.labels().values())
+                : current.labels().entrySet().containsAll(previous.labels().entrySet());
+        if ((isSameColumn && keepsLabels && previous.typeName().equals(current.typeName())) || !hasCredentialTables()) {
+            return;
+        }
+        boolean isReplacement = previousColumn.isEmpty() && column.name().equals(previous.columnName());
+        List<RowIds> rows = readIds(isReplacement && isInit ? Optional.of(column) : previousColumn, previous);
+        String change = isSameColumn
+                ? "the type or an enum label of the key of table " + table.getDisplayName() + " has changed"
+                : "the key of table " + table.getDisplayName() + " has moved from column " + previous.columnName()
+                        + " to "
+                        + (column.name().equals(previous.columnName()) ? "another of that name" : column.name());
+        List<String> affectedIds = listAffectedOffices(rows);
+        if (!affectedIds.isEmpty()) {
+            throw new RulesException(
+                    line,
+                    change + ", so the tokens of the offices " + affectedIds
+                            + " may denote other rows; undo the change, or run \"slicerelay token revoke --office ID\" for each,"
+                            + " run \"slicerelay init\", and create tokens for the new ids"
+                            + (isReplacement && !isInit
+                                    ? ". If every id is unchanged, \"slicerelay init\" alone suffices"
+                                    : ""));
+        }
+        if (rows.stream().anyMatch(row -> !row.currentId.equals(row.previousId))
+                && Sql.queryOneRow(
+                        connection,
+                        Sql.getResource(OfficeIdGuard.class, "has-recent-revocation.sql"),
+                        row -> row.getBoolean(1))) {
+            throw new RulesException(
+                    line,
+                    change + ", and relays may still serve a token that was just revoked; this ends within 5 seconds");
+        }
+    }
+
+    /** Returns the offices whose token had a row or has one now, unless that is one and the same row. */
+    private List<String> listAffectedOffices(List<RowIds> rows) throws SQLException {
+        CaseFolding folding = column.type().caseFolding();
+        UnaryOperator<String> foldCase = folding == null ? UnaryOperator.identity() : folding.createFunction();
+        Set<String> currentIds =
+                rows.stream().map(row -> foldCase.apply(row.currentId)).collect(Collectors.toSet());
+        Set<String> unchangedIds = rows.stream()
+                .filter(row ->
+                        row.previousId != null && foldCase.apply(row.previousId).equals(foldCase.apply(row.currentId)))
+                .map(row -> foldCase.apply(row.currentId))
+                .collect(Collectors.toSet());
+        return Sql.queryRows(
+                        connection,
+                        Sql.getResource(OfficeIdGuard.class, "read-token-offices.sql"),
+                        row -> new TokenOffice(row.getString(1), row.getBoolean(2)))
+                .stream()
+                .filter(office -> office.hadRow || currentIds.contains(foldCase.apply(office.id)))
+                .map(TokenOffice::id)
+                .filter(id -> !unchangedIds.contains(foldCase.apply(id)))
+                .toList();
+    }
+
+    private List<RowIds> readIds(Optional<SourceColumn> previousColumn, BoundOfficeId previous) throws SQLException {
+        Map<String, String> previousLabels = new HashMap<>();
+        if (!identities.isRestored()) {
+            for (Map.Entry<Long, String> label : previous.labels().entrySet()) {
+                BoundLabel.findText(connection, label.getKey())
+                        .ifPresent(text -> previousLabels.put(text, label.getValue()));
+            }
+        }
+        String query = "SELECT "
+                + previousColumn
+                        .map(former -> Statements.quoteIdentifier(former.name()))
+                        .orElse("NULL") + "::text, "
+                + Statements.quoteIdentifier(column.name()) + "::text FROM " + table.getSqlName();
+        return TableProbe.queryRows(
+                connection,
+                query,
+                row -> new RowIds(previousLabels.getOrDefault(row.getString(1), row.getString(1)), row.getString(2)));
+    }
+
+    private boolean hasCredentialTables() throws SQLException {
+        return Sql.queryOneRow(
+                connection, "SELECT to_regclass('slicerelay.credential') IS NOT NULL", row -> row.getBoolean(1));
+    }
+}

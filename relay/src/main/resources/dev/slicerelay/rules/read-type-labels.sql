@@ -1,0 +1,1 @@
+SELECT oid, enumlabel FROM pg_enum WHERE enumtypid = ?::regtype
