@@ -48,6 +48,7 @@ final class SqliteRowStatements implements RowStatements {
     private final NumericBlobMonitor blobs;
     private final SqliteTriggerGuard guard;
     private final SqliteActionGuard actionGuard;
+    private final ForeignKeyActions localKeys;
     private final Map<BoundTable, TableStatements> tableStatements = new WeakHashMap<>();
     private Function<BoundTable, List<LocalCatalog.LocalForeignKey>> localActionKeys = _ -> List.of();
     private boolean alwaysAborting;
@@ -65,6 +66,7 @@ final class SqliteRowStatements implements RowStatements {
         blobs = new NumericBlobMonitor(session);
         guard = new SqliteTriggerGuard(session);
         actionGuard = new SqliteActionGuard(session);
+        localKeys = new ForeignKeyActions(session);
     }
 
     /** Makes every write override the conflict clauses of the tables that its triggers write to. */
@@ -99,6 +101,7 @@ final class SqliteRowStatements implements RowStatements {
     @Override
     public void guardActions(BoundSchema schema) throws SQLException {
         actionGuard.createGuards(schema);
+        localKeys.createTriggers(schema);
         localActionKeys = schema::listLocalActionKeys;
     }
 
@@ -125,6 +128,7 @@ final class SqliteRowStatements implements RowStatements {
 
     /** Must precede the commit. */
     void dropGuards() throws SQLException {
+        localKeys.dropTriggers();
         actionGuard.dropGuards();
         guard.dropGuards();
     }

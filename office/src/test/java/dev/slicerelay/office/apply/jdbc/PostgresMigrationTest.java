@@ -60,6 +60,39 @@ class PostgresMigrationTest {
         assertThat(office.queryRows("TABLE item")).containsExactly("1|5|7");
     }
 
+    @Test
+    void doesNotDeadlockWithWriterOfAnUnchangedTable() throws SQLException {
+        office.executeSql("ALTER TABLE item ADD shelf text");
+        office.deliverChanges();
+        office.executeSql("BEGIN", "UPDATE item SET shelf = 'top'");
+        office.setSchema(TestSchemas.parseSchema(ITEM, PART + "; weight integer"));
+
+        CompletableFuture<Void> migration = CompletableFuture.runAsync(() -> office.deliverChanges("~item|1|Pear"));
+        Database database = new Database(office.getTarget());
+        Polling.waitUntil(
+                "the migration has waited for longer than deadlock_timeout",
+                Duration.ofSeconds(30),
+                () -> migration.isDone()
+                        || database.queryLong(
+                                        "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid)"
+                                                + " WHERE waitstart < now() - interval '1.2 s' AND datname = current_database()")
+                                > 0);
+
+        office.executeSql("TABLE part", "COMMIT");
+        migration.join();
+        assertThat(office.queryRows("TABLE item")).containsExactly("1|Pear|top");
+    }
+
+    @Test
+    void migratesDespiteALongWriterOfAnUnchangedTable() throws SQLException {
+        office.executeSql("BEGIN", "SELECT FROM item FOR KEY SHARE");
+        office.setSchema(TestSchemas.parseSchema(ITEM, PART + "; weight integer"));
+
+        office.deliverChanges("~part|1|1|S|red|5|7");
+
+        assertThat(office.queryRows("SELECT weight FROM part")).containsExactly("7");
+    }
+
     @ParameterizedTest
     @CsvSource({"SELECT", "SELECT (name)"})
     void keepsGrantsOfTableThatLeavesAndReturns(String privilege) throws SQLException {

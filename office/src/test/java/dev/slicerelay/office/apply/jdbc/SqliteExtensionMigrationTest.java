@@ -140,6 +140,43 @@ class SqliteExtensionMigrationTest {
     }
 
     @Test
+    void localTriggerCascadesDuringAMigration() throws SQLException {
+        office.reconcileRows("item|1|1|null", "item|2|2|null");
+        office.executeSql(
+                "CREATE TABLE cart (id int PRIMARY KEY, parent_id int REFERENCES cart ON DELETE CASCADE ON UPDATE CASCADE)",
+                "CREATE TABLE line (cart_id int REFERENCES cart ON DELETE CASCADE ON UPDATE CASCADE)",
+                "CREATE TABLE visit (first_id int REFERENCES cart ON DELETE SET NULL, last_id int DEFAULT 5 REFERENCES cart ON DELETE SET DEFAULT)",
+                "INSERT INTO cart VALUES (1, NULL), (2, NULL), (3, 1), (4, 3), (5, NULL)",
+                "INSERT INTO line VALUES (1), (2), (4)",
+                "INSERT INTO visit VALUES (1, 4)",
+                "CREATE TRIGGER clear AFTER DELETE ON item BEGIN DELETE FROM cart WHERE id = old.id; UPDATE cart SET id = 20 WHERE id = 2; END");
+
+        office.setSchema(TestSchemas.parseSchema(KIND, ITEM + "; name text"));
+        office.deliverChanges("-item|1");
+
+        assertThat(office.queryRows("SELECT * FROM line, visit")).containsExactly("20|null|5");
+        assertThat(office.queryRows("SELECT id FROM cart ORDER BY id")).containsExactly("5", "20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM cart", "INSERT INTO line VALUES (9)", "UPDATE line SET cart_id = 9"})
+    void localTriggerLeavesNoOrphanDuringAMigration(String statement) throws SQLException {
+        office.reconcileRows("kind|1", "item|1|1|null");
+        office.executeSql(
+                "CREATE TABLE cart (id int PRIMARY KEY)",
+                "CREATE TABLE line (cart_id int REFERENCES cart)",
+                "INSERT INTO cart VALUES (1)",
+                "INSERT INTO line VALUES (1)",
+                "CREATE TRIGGER clear AFTER DELETE ON item BEGIN " + statement + "; END");
+
+        office.setSchema(TestSchemas.parseSchema(KIND, ITEM + "; name text"));
+        office.deliverChanges("-item|1", "-kind|1");
+
+        assertThat(office.queryRows("PRAGMA foreign_key_check")).isEmpty();
+        assertThat(office.listExceptions()).containsExactly("PARKED item|1");
+    }
+
+    @Test
     void retainedNumberOutsideTheRangeOfItsNewTypeStaysUnchanged() throws SQLException {
         office.setSchema(TestSchemas.parseSchema("item: id integer; size double precision"));
         office.reconcileRows("item|1|1e+30");
