@@ -9,6 +9,7 @@ public final class TableDiff {
     private final Table previous;
     private final Table next;
     private final boolean hasComparableIds;
+    private final boolean hasConclusiveIds;
     private final int[] previousColumns;
 
     TableDiff(Table previous, Table next, boolean hasSameCatalog) {
@@ -16,7 +17,7 @@ public final class TableDiff {
         this.next = next;
         boolean isSameTable = previous.id() == next.id();
         hasComparableIds = hasSameCatalog && isSameTable;
-        boolean hasConclusiveIds = isSameTable && SchemaDiff.isConclusiveId(next.id(), hasSameCatalog);
+        hasConclusiveIds = isSameTable && SchemaDiff.isConclusiveId(next.id(), hasSameCatalog);
         previousColumns = SchemaDiff.matchElements(
                 previous.columns(),
                 next.columns(),
@@ -37,6 +38,11 @@ public final class TableDiff {
      */
     public int getPreviousColumn(int column) {
         return previousColumns[column];
+    }
+
+    /** Returns whether a column with another id is another column of the source, whatever its name. */
+    public boolean hasConclusiveIds() {
+        return hasConclusiveIds;
     }
 
     /** Returns whether {@code column} has kept its id, and its type has stayed or widened, so that each value keeps its image. */

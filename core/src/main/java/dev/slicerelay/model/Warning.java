@@ -28,7 +28,8 @@ public record Warning(Kind kind, String text) {
 
         /** It stays listed while its relay is down, because it is the likely cause. */
         STORE_TOO_LARGE,
-        TYPE_NOT_CONVERTED
+        TYPE_NOT_CONVERTED,
+        LOCAL_VALUES_UNMATCHED
     }
 
     /** {@code columns} have the form {@code table.column}. */

@@ -208,7 +208,12 @@ final class DatabaseWriter implements AutoCloseable {
             runOrInvalidate(() -> dialect.getUserTypes().prepareTypes(local.schema(), schema));
         }
         TransactionWork work = new TransactionWork(
-                schema, local, applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()), to, true);
+                schema,
+                local,
+                applier -> applier.applyChunks(chunks, expectedRowCount, drift.getRowCount()),
+                to,
+                true,
+                chunks);
         switch (selector.selectStrategy(compareSchema(schema), expectedRowCount, drift.getRowCount())) {
             case ApplyStrategy.Sql strategy -> runWork(work, strategy);
             case ApplyStrategy.PageMerge(ApplyStrategy.Sql fallback) -> {

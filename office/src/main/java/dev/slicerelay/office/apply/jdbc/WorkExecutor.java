@@ -6,6 +6,7 @@ import dev.slicerelay.model.Table;
 import dev.slicerelay.office.apply.catalog.BoundSchema;
 import dev.slicerelay.office.apply.catalog.LocalCatalog;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.KeyMigration;
 import dev.slicerelay.office.apply.migration.Migration;
 import dev.slicerelay.office.apply.migration.ReferenceChanges;
 import dev.slicerelay.office.apply.migration.TableRemovals;
@@ -23,11 +24,9 @@ import dev.slicerelay.office.apply.strategy.ApplyStrategy;
 import dev.slicerelay.office.apply.strategy.SqlAttempt;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +42,6 @@ final class WorkExecutor {
     private final Dialect dialect;
     private final StateTables stateTables;
     private final DriftMonitor drift;
-    private final Set<Long> renumberedTableIds = new HashSet<>();
 
     /** The stored schema bound to the catalog at {@link #catalogVersion}, or null. */
     private @Nullable BoundSchema boundSchema;
@@ -135,10 +133,11 @@ final class WorkExecutor {
                 new TableRemovals(dialect, previous.schema(), replicatedCount, work.schema(), !sameSchema);
         LocalState state = storeSchema(previous, work.schema(), removals, sameSchema);
         Result result = null;
-        try {
-            Migration migration = new Migration(
-                    dialect, storedSchema == null ? null : previous.schema(), removals, renumberedTableIds);
-            Result migrated = runMigration(migration, work, attempt, state, storedSchema);
+        try (KeyMigration keys = new KeyMigration(
+                dialect, work.chunks(), previous.pending(), attempt.strategy() instanceof ApplyStrategy.Isolating)) {
+            Migration migration =
+                    new Migration(dialect, storedSchema == null ? null : previous.schema(), removals, keys);
+            Result migrated = runMigration(migration, keys, work, attempt, state, storedSchema);
             result = removals.listBlockableTables().isEmpty()
                     ? migrated
                     : new Result(
@@ -175,6 +174,7 @@ final class WorkExecutor {
 
     private Result runMigration(
             Migration migration,
+            KeyMigration keys,
             TransactionWork work,
             SqlAttempt attempt,
             LocalState state,
@@ -199,6 +199,7 @@ final class WorkExecutor {
             work.action().accept(applier);
         }
         if (!sameSchema) {
+            keys.scanDeletes(bound, applier::applyCheckedChunk);
             ReferenceChanges references = migration.getReferenceChanges();
             if (references.hasChanges()) {
                 state.pending().queueWaitingChanges();
@@ -215,6 +216,7 @@ final class WorkExecutor {
             new OutdatedLabels(dialect, state.pending(), writer)
                     .renameLabels(work.previous().schema(), bound);
         }
+        keys.purgeSavedValues(bound);
         migration.finishTables();
         migration.getUnconvertedValues().saveEntries(dialect, bound, state.pending(), writer);
         mayHaveUnconvertedValues = UnconvertedValues.hasEntries(dialect);
@@ -238,7 +240,9 @@ final class WorkExecutor {
     private LocalState dropEmptiedTables(LocalState state, Schema delivered) throws SQLException {
         TableRemovals removals =
                 new TableRemovals(dialect, state.schema(), delivered.tables().size(), delivered, true);
-        new Migration(dialect, state.schema(), removals, renumberedTableIds).prepareTables();
+        try (KeyMigration keys = new KeyMigration(dialect, List.of(), state.pending(), true)) {
+            new Migration(dialect, state.schema(), removals, keys).prepareTables();
+        }
         return storeSchema(state, delivered, removals, true);
     }
 
@@ -271,7 +275,6 @@ final class WorkExecutor {
     }
 
     private void recordMigration(Migration migration, boolean isFirstSchema) {
-        renumberedTableIds.clear();
         if (isFirstSchema) {
             drift.recordNoOrphans();
         } else if (migration.hasRestoredObjects()) {

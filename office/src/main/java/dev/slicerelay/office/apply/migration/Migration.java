@@ -14,7 +14,6 @@ import dev.slicerelay.office.apply.dialect.SchemaStatements;
 import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.rows.PendingChanges;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
-import dev.slicerelay.office.apply.sql.RejectedWriteException;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -26,7 +25,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -44,20 +42,21 @@ public final class Migration {
     private final Dialect dialect;
     private final SqlSession session;
     private final SchemaStatements statements;
-    private final @Nullable Schema stored;
     private final Schema schema;
     private final SchemaObjects objects;
     private final TableRemovals removals;
     private final TableReloads reloads;
-    private final Set<Long> renumberedTableIds;
+    private final KeyMigration keys;
     private final List<TableMapping> mappings = new ArrayList<>();
-    private final List<ReplacedKey> replacedKeys = new ArrayList<>();
     private final UnconvertedValues unconvertedValues = new UnconvertedValues();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
     private final Map<Integer, Map<Integer, String>> unwrittenValuesByTable = new TreeMap<>();
     private final Map<Long, Table> storedTablesById = new HashMap<>();
+
+    /** Includes the columns that {@link KeyMigration} has added. */
+    private @Nullable Schema stored;
 
     /** The catalog as last read, or null after DDL. */
     private @Nullable LocalCatalog currentCatalog;
@@ -68,13 +67,9 @@ public final class Migration {
     private boolean keptAllRows;
     private boolean discardedValues;
 
-    /**
-     * Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}.
-     *
-     * @param renumberedTableIds the tables whose new key an earlier attempt has found to be no copy. This one may add to it.
-     */
-    public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals, Set<Long> renumberedTableIds) {
-        this.renumberedTableIds = renumberedTableIds;
+    /** Migrates from the local schema {@code stored}, which is null before the first delivery, to that of {@code removals}. */
+    public Migration(Dialect dialect, @Nullable Schema stored, TableRemovals removals, KeyMigration keys) {
+        this.keys = keys;
         this.removals = removals;
         this.dialect = dialect;
         this.stored = stored;
@@ -120,20 +115,14 @@ public final class Migration {
         changedCatalog = SyntheticKeyColumns.addMissingColumns(dialect, removals.getCatalog(), stored, schema);
         LocalCatalog catalog = changedCatalog ? dialect.readCatalog() : removals.getCatalog();
         requireDistinctNames(catalog);
+        if (stored != null && !stored.equals(schema)) {
+            Schema extended = keys.replaceKeys(catalog, stored, schema);
+            catalog = extended.equals(stored) ? catalog : dialect.readCatalog();
+            stored = extended;
+        }
         Map<Integer, TableMapping> mappingsByTable = mapTables(catalog);
         if (mappings.stream().anyMatch(TableMapping::isRetyped)) {
             statements.prepareRetype();
-        }
-        for (TableMapping mapping : mappings) {
-            if (stored != null && stored.catalogId() == schema.catalogId() && ReplacedKey.affectsLocalValues(mapping)) {
-                ReplacedKey key = new ReplacedKey(dialect, mapping);
-                if (renumberedTableIds.contains(mapping.table().id())) {
-                    key.detachLocalValues();
-                } else {
-                    key.sampleRows();
-                    replacedKeys.add(key);
-                }
-            }
         }
         if (stored != null
                 && (!stored.equals(schema) || !removals.listUnblockableTables().isEmpty())) {
@@ -168,8 +157,7 @@ public final class Migration {
         Map<Integer, TableMapping> mappingsByTable = new TreeMap<>();
         SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
         for (int table = 0; table < schema.tables().size(); table++) {
-            TableMapping mapping = schemaMapping.mapTable(
-                    table, renumberedTableIds.contains(schema.getTable(table).id()));
+            TableMapping mapping = schemaMapping.mapTable(table, !keys.requiresMappingById(table));
             if (mapping == null) {
                 createdTables.set(table);
             } else {
@@ -181,7 +169,7 @@ public final class Migration {
             }
             restoredObjects |= lacksStoredColumn(schema.getTable(table), mapping);
         }
-        discardedValues = mappings.stream().anyMatch(TableMapping::discardsValues);
+        discardedValues = keys.hasReloadedTable() || mappings.stream().anyMatch(TableMapping::discardsValues);
         keptAllRows = createdTables.isEmpty()
                 && !schemaMapping.hasRemovedTables()
                 && mappings.stream().allMatch(mapping -> mapping.previous() != null && !mapping.reloaded());
@@ -261,32 +249,7 @@ public final class Migration {
         return new ReferenceChanges(dialect, stored, schema, mappings);
     }
 
-    /** Fails the attempt if the delivered rows refute {@link TableMapping#assumedCopies}, so that the next one reloads the table. */
-    private void verifyAssumedCopies() throws SQLException {
-        boolean refuted = false;
-        for (TableMapping mapping : mappings) {
-            for (Map.Entry<String, String> copy : mapping.assumedCopies().entrySet()) {
-                if (SchemaMapping.hasDifference(
-                        dialect,
-                        dialect.getTableName(mapping.table()),
-                        SqlText.quoteName(copy.getKey()),
-                        SqlText.quoteName(copy.getValue()))) {
-                    refuted |= renumberedTableIds.add(mapping.table().id());
-                }
-            }
-        }
-        for (ReplacedKey key : replacedKeys) {
-            if (key.hasRenumberedRows()) {
-                refuted |= renumberedTableIds.add(key.getTableId());
-            }
-        }
-        if (refuted) {
-            throw new RejectedWriteException("a new key has renumbered the rows of its table");
-        }
-    }
-
     public void finishTables() throws SQLException {
-        verifyAssumedCopies();
         statements.finishWrites();
         if (!problems.isEmpty() || !unindexedTables.isEmpty()) {
             problems.clear();

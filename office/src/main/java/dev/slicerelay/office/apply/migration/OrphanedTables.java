@@ -4,6 +4,7 @@ import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.LocalCatalog.LocalForeignKey;
 import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.rows.LocalValues;
 import dev.slicerelay.office.apply.rows.UnconvertedValues;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Warns of local rows whose parents did not return after {@link TableReloads}, for as long as there are any. Their tables are
- * listed in {@code _slicerelay_orphaned_table}. It polls the warnings of {@link UnconvertedValues} too. Not thread-safe.
+ * listed in {@code _slicerelay_orphaned_table}. It polls the warnings of {@link UnconvertedValues} and {@link LocalValues} too. Not thread-safe.
  */
 public final class OrphanedTables {
     /** The interval between two scans, in multiples of the duration of one. */
@@ -58,6 +59,7 @@ public final class OrphanedTables {
             try {
                 List<Warning> found = scanTables();
                 found.addAll(UnconvertedValues.listWarnings(dialect, schema));
+                found.addAll(new LocalValues(dialect).listWarnings(schema));
                 warnings = found;
             } finally {
                 dialect.getTransactions().rollbackTransaction();

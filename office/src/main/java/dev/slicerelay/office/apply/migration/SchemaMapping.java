@@ -72,9 +72,8 @@ public final class SchemaMapping {
      * A table that exists in the office database.
      *
      * @param previous its definition in the stored schema, or null if it has not been replicated to before
-     * @param reloaded whether its rows cannot be given their new keys, so that the table counts as empty
-     * @param assumedCopies the names of new key columns whose values the office lacks, each with the name of the former key
-     *     column that it is assumed to equal
+     * @param reloaded whether only the delivered rows can give its rows their new keys, so that a comparison omits them
+     * @param hasConclusiveIds whether a column with another id is another column
      */
     public record TableMapping(
             Table table,
@@ -83,7 +82,26 @@ public final class SchemaMapping {
             List<ColumnMapping> columns,
             boolean keyChanged,
             boolean reloaded,
-            Map<String, String> assumedCopies) {
+            boolean hasConclusiveIds) {
+        TableMapping withColumns(List<ColumnMapping> newColumns, boolean isReloaded) {
+            return new TableMapping(table, previous, local, newColumns, keyChanged, isReloaded, hasConclusiveIds);
+        }
+
+        List<ColumnMapping> listKeyColumns() {
+            return table.keyColumns().stream().map(columns::get).toList();
+        }
+
+        /** Returns whether {@code column} continues another column of the source, only because it has taken its name. */
+        boolean isReplacement(ColumnMapping column) {
+            return hasConclusiveIds
+                    && column.previous() != null
+                    && column.previous().id() != column.column().id();
+        }
+
+        boolean hasReplacedKey() {
+            return listKeyColumns().stream().anyMatch(this::isReplacement);
+        }
+
         /** Returns the stored columns that the office database has, and that no column of the new schema continues. */
         List<Column> listRemovedColumns() {
             return previous == null
@@ -162,12 +180,12 @@ public final class SchemaMapping {
     /** Returns null if the office database does not have the table. May scan the table if its types or key change. */
     @Nullable
     public TableMapping mapTable(int tableIndex) throws SQLException {
-        return mapTable(tableIndex, false);
+        return mapTable(tableIndex, true);
     }
 
-    /** If {@code isRenumbered}, no new key is assumed to be a copy. The difference from a comparison applies either way. */
+    /** Unless {@code mapsKeyByName}, a copy of a key column is a column of its own even if it has taken the name. */
     @Nullable
-    TableMapping mapTable(int tableIndex, boolean isRenumbered) throws SQLException {
+    TableMapping mapTable(int tableIndex, boolean mapsKeyByName) throws SQLException {
         Table table = schema.getTable(tableIndex);
         int previousIndex = diff.getPreviousIndex(tableIndex);
         Table previous = previousIndex == SchemaDiff.ABSENT ? null : storedTables.get(previousIndex);
@@ -189,48 +207,46 @@ public final class SchemaMapping {
                         table.columns().get(column), known.columns().get(tableDiff.getPreviousColumn(column)));
             }
         }
-        TableMapping mapping = mapColumns(table, previous, local, previousColumns);
-        return previous != null && mapping.keyChanged() && !isRenumbered
+        TableMapping mapping = mapColumns(table, previous, local, previousColumns, tableDiff.hasConclusiveIds());
+        if (mapping.hasReplacedKey()) {
+            return mapping.withColumns(mapping.columns(), true);
+        }
+        return previous != null && mapping.keyChanged() && !mapping.reloaded() && mapsKeyByName
                 ? mapKeyByName(mapping, previous, previousColumns)
                 : mapping;
     }
 
-    /** Lets a copy that has taken the name of an integer key column continue that column, with its local objects. */
+    /** Lets a copy that has taken the name of a key column continue that column, with its local objects. */
     private TableMapping mapKeyByName(TableMapping mapping, Table previous, Map<Column, Column> previousColumns)
             throws SQLException {
-        Map<String, String> assumedCopies = new HashMap<>();
-        for (int index : mapping.table().keyColumns()) {
-            ColumnMapping key = mapping.columns().get(index);
+        List<Column> displacedColumns = new ArrayList<>();
+        for (ColumnMapping key : mapping.listKeyColumns()) {
             for (Column previousKey : previous.getColumns(previous.keyColumns())) {
                 if (previousKey.name().equals(key.column().name())
                         && !previousKey.equals(key.previous())
-                        && previousKey.kind() == ValueKind.INTEGER
-                        && key.column().kind() == ValueKind.INTEGER
-                        && (mapping.reloaded() || key.isCopyOf(dialect, mapping.local(), previousKey))) {
-                    mapping.columns().stream()
-                            .filter(column -> mapping.reloaded() && previousKey.equals(column.previous()))
-                            .forEach(column -> assumedCopies.put(
-                                    previousKey.name(), column.column().name()));
+                        && mayBeCopy(key.column(), previousKey)
+                        && key.isCopyOf(dialect, mapping.local(), previousKey)) {
+                    mapping.findSuccessor(previousKey).ifPresent(column -> displacedColumns.add(column.column()));
                     previousColumns.values().remove(previousKey);
                     previousColumns.put(key.column(), previousKey);
                 }
             }
         }
-        TableMapping byName = mapColumns(mapping.table(), previous, mapping.local(), previousColumns);
-        // The relay must send every row, because the table is emptied if the assumption proves wrong.
-        List<ColumnMapping> columns = byName.columns().stream()
-                .map(column -> assumedCopies.containsValue(column.column().name())
-                        ? new ColumnMapping(column.column(), null, UNKNOWN_VALUE, false)
-                        : column)
-                .toList();
-        return new TableMapping(
-                byName.table(),
-                previous,
-                byName.local(),
-                columns,
-                byName.keyChanged(),
-                byName.reloaded(),
-                assumedCopies);
+        TableMapping byName =
+                mapColumns(mapping.table(), previous, mapping.local(), previousColumns, mapping.hasConclusiveIds());
+        // The relay must send every row, because only their previous keys show whether the copy is still exact.
+        return byName.withColumns(
+                byName.columns().stream()
+                        .map(column -> column.previous() == null && displacedColumns.contains(column.column())
+                                ? new ColumnMapping(column.column(), null, UNKNOWN_VALUE, false)
+                                : column)
+                        .toList(),
+                byName.reloaded());
+    }
+
+    static boolean mayBeCopy(Column copy, Column original) {
+        return copy.kind() == original.kind()
+                && (copy.kind() == ValueKind.INTEGER || copy.sqlType().equals(original.sqlType()));
     }
 
     /** Returns whether two expressions have different values, other than NULL, in a row of {@code table}. */
@@ -241,7 +257,11 @@ public final class SchemaMapping {
     }
 
     private TableMapping mapColumns(
-            Table table, @Nullable Table previous, LocalTable local, Map<Column, Column> previousColumns)
+            Table table,
+            @Nullable Table previous,
+            LocalTable local,
+            Map<Column, Column> previousColumns,
+            boolean hasConclusiveIds)
             throws SQLException {
         Table known = previous == null ? table : previous;
         List<ColumnMapping> columns = new ArrayList<>();
@@ -252,7 +272,7 @@ public final class SchemaMapping {
         boolean keyChanged =
                 !key.stream().map(ColumnMapping::previous).toList().equals(known.getColumns(known.keyColumns()));
         boolean reloaded = (keyChanged || key.stream().anyMatch(ColumnMapping::retyped)) && !isValidKey(local, key);
-        return new TableMapping(table, previous, local, columns, keyChanged, reloaded, Map.of());
+        return new TableMapping(table, previous, local, columns, keyChanged, reloaded, hasConclusiveIds);
     }
 
     /** Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. */

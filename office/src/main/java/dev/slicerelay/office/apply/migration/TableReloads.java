@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Empties the tables whose new key the office cannot compute, so that the delivery can fill them again. Local foreign keys to them
- * are suspended meanwhile. A row that does not return cannot be retained, because it has no value for the new key.
+ * Empties the tables whose rows {@link KeyMigration} has not given their new keys, so that the delivery can fill them again. Local
+ * foreign keys to them are suspended meanwhile. A row that does not return cannot be retained, because it has no value for the key.
  */
 final class TableReloads {
 

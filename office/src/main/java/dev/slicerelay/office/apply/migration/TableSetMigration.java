@@ -96,22 +96,41 @@ final class TableSetMigration {
     private void renameSavedValues(List<TableMapping> mappings) throws SQLException {
         List<LocalValues.Rename> renames = new ArrayList<>();
         for (TableMapping mapping : mappings) {
-            Map<String, String> columnNames = new HashMap<>();
-            mapping.listRemovedColumns()
-                    .forEach(column -> columnNames.put(column.name(), getSavedName(mapping, column)));
-            for (ColumnMapping column : mapping.columns()) {
-                if (column.previous() != null) {
-                    columnNames.put(column.previous().name(), column.column().name());
+            Table previous = mapping.previous();
+            if (previous != null && mapping.isAltered()) {
+                Map<String, String> columnNames = new HashMap<>();
+                for (Column column : previous.columns()) {
+                    columnNames.put(column.name(), findEntryName(mapping, column));
                 }
-            }
-            if (mapping.previous() != null && mapping.isAltered()) {
-                renames.add(new LocalValues.Rename(mapping.previous(), mapping.table(), columnNames));
+                renames.add(new LocalValues.Rename(previous, mapping.table(), columnNames));
             }
         }
         new LocalValues(dialect).renameEntries(renames);
         for (TableMapping mapping : mappings) {
             moveSavedValuesToKey(mapping);
         }
+    }
+
+    /** Returns the name under which the entries of a previous {@code column} identify their rows after the migration. */
+    private String findEntryName(TableMapping mapping, Column column) throws SQLException {
+        for (Column next : mapping.table().columns()) {
+            if (mapping.hasConclusiveIds() && next.id() == column.id()) {
+                return next.name();
+            }
+        }
+        ColumnMapping successor = mapping.findSuccessor(column).orElse(null);
+        boolean keepsValues = successor != null
+                && (!mapping.isReplacement(successor)
+                        || (!mapping.reloaded()
+                                && mapping.listKeyColumns().contains(successor)
+                                && hasValue(mapping, column)));
+        return successor != null && keepsValues ? successor.column().name() : getSavedName(mapping, column);
+    }
+
+    /** Without a value, nothing shows that another column is a copy of {@code column}. */
+    private boolean hasValue(TableMapping mapping, Column column) throws SQLException {
+        return session.hasRows("SELECT 1 FROM " + mapping.local().name().toSql() + " WHERE "
+                + SqlText.quoteName(column.name()) + " IS NOT NULL");
     }
 
     /** Values that were saved under a dropped column must not match the different column that takes its name. */
@@ -126,7 +145,7 @@ final class TableSetMigration {
         }
         ColumnMapping key = mapping.columns().get(mapping.table().keyColumns().getFirst());
         for (Column removed : mapping.listRemovedColumns()) {
-            if (key.isCopyOf(dialect, mapping.local(), removed)) {
+            if (hasValue(mapping, removed) && key.isCopyOf(dialect, mapping.local(), removed)) {
                 new LocalValues(dialect).replaceKeyColumn(mapping.table(), getSavedName(mapping, removed));
             }
         }

@@ -31,11 +31,11 @@ public final class DeliveredRowReader {
             throws SQLException {
         List<Integer> storedIndexes = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
-            Change change = pending.findChange(tableIndex, keys.get(index));
-            if (change == null || change.isDelete()) {
+            byte[] image = findPendingImage(pending, tableIndex, keys.get(index));
+            if (image == null) {
                 storedIndexes.add(index);
             } else {
-                consumer.accept(change.getImage(), index);
+                consumer.accept(image, index);
             }
         }
         BoundTable table = bindTable(schema, tableIndex);
@@ -45,6 +45,13 @@ public final class DeliveredRowReader {
                         table.createKeyBatch(storedIndexes, keys::get),
                         (index, result) ->
                                 consumer.accept(table.getRowDecoder().mapRow(result), storedIndexes.get(index)));
+    }
+
+    /** Returns the image of the pending insert or update of the row with {@code key}, or null if it has none. */
+    public static byte @Nullable [] findPendingImage(PendingChanges pending, int tableIndex, byte[] key)
+            throws SQLException {
+        Change change = pending.findChange(tableIndex, key);
+        return change == null || change.isDelete() ? null : change.getImage();
     }
 
     private BoundTable bindTable(Schema schema, int tableIndex) throws SQLException {

@@ -1,7 +1,9 @@
 package dev.slicerelay.office.apply.rows;
 
 import dev.slicerelay.model.Column;
+import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.model.Warning;
 import dev.slicerelay.office.apply.catalog.BoundTable;
 import dev.slicerelay.office.apply.catalog.LocalTable;
 import dev.slicerelay.office.apply.catalog.LocalTable.LocalColumn;
@@ -76,24 +78,76 @@ public final class LocalValues {
     public void saveWhere(Table table, LocalTable local, String condition) throws SQLException {
         for (String name : local.listLocalColumns(table)) {
             LocalColumn column = local.getColumn(name);
-            session.executeSql(
-                    formatSavePrefix(table, local, column) + " WHERE (" + condition + ")" + formatSaveSuffix(column));
+            session.executeSql(formatSavePrefix(table, table.keyColumns(), local, column) + " WHERE (" + condition + ")"
+                    + formatSaveSuffix(column));
         }
     }
 
     /** Saves the local values of the rows with {@code keys}, which are about to be deleted. */
     void saveRows(BoundTable table, RowBatch keys) throws SQLException {
+        saveRows(table, table.getTable().keyColumns(), keys);
+    }
+
+    /** Saves the local values of the rows with {@code keys} under their values in the unique columns {@code entryKey}. */
+    public void saveRows(BoundTable table, List<Integer> entryKey, RowBatch keys) throws SQLException {
         if (!table.getLocalColumns().isEmpty() && dialect.getTransactions().hasConcurrentWriters()) {
             // The lookup locks the rows, so that no value is committed between the save and the delete.
             statements.findMatches(table.getSizeLookup(), keys, (_, _) -> {});
         }
         for (LocalColumn column : table.getLocalColumns()) {
             statements.executeForMatches(
-                    formatSavePrefix(table.getTable(), table.getLocal(), column) + ", ",
+                    formatSavePrefix(table.getTable(), entryKey, table.getLocal(), column) + ", ",
                     table.getRowLookup().matches(),
                     formatSaveSuffix(column),
                     keys);
         }
+    }
+
+    /** Sets the local columns of the rows with {@code keys} to their defaults, which must be constant. */
+    public void resetRows(BoundTable table, RowBatch keys) throws SQLException {
+        if (!table.getLocalColumns().isEmpty()) {
+            String assignments = SqlText.joinEach(
+                    table.getLocalColumns(),
+                    ", ",
+                    column -> SqlText.quoteName(column.name()) + " = " + column.constantDefault());
+            statements.executeForMatches(
+                    syntax.formatUpdatePrefix(table.getLocal()) + " AS p SET " + assignments + " FROM ",
+                    table.getRowLookup().matches(),
+                    "",
+                    keys);
+        }
+    }
+
+    /** Deletes the entries that were saved under {@code keys}. */
+    public void deleteEntries(BoundTable table, RowBatch keys) throws SQLException {
+        List<Column> key = table.getTable().getColumns(table.getTable().keyColumns());
+        for (LocalColumn column : table.getLocalColumns()) {
+            SavedColumn saved = new SavedColumn(key, column);
+            deleteEntries(
+                    table, saved, readEntries(table, saved, table.getRowLookup().matches(), keys));
+        }
+    }
+
+    /** Returns a warning for each table with entries that no row can match, because it has lost their key columns. */
+    public List<Warning> listWarnings(Schema schema) throws SQLException {
+        List<Warning> warnings = new ArrayList<>();
+        for (Table table : schema.tables()) {
+            List<String> columnNames =
+                    table.columns().stream().map(Column::name).toList();
+            List<String> lostKeys = listGroups(table).stream()
+                    .filter(group -> !columnNames.containsAll(group.parseKeyNames()))
+                    .map(Group::keyColumns)
+                    .toList();
+            if (!lostKeys.isEmpty()) {
+                warnings.add(new Warning(
+                        Warning.Kind.LOCAL_VALUES_UNMATCHED,
+                        "Local values of table " + table.getDisplayName()
+                                + " are saved under a key that it no longer has: "
+                                + String.join("; ", lostKeys)
+                                + ". Copy them from _slicerelay_local_value to their rows, and delete the entries."));
+            }
+        }
+        return warnings;
     }
 
     /** Returns the queries for the entries that the delete of a stored row must add. */
@@ -105,7 +159,9 @@ public final class LocalValues {
                 .map(column -> new EntryQuery(
                         column.name(),
                         key,
-                        formatSaveQuery(table, local, column) + condition + formatSaveCondition(column)))
+                        formatSaveQuery(table, table.keyColumns(), local, column)
+                                + condition
+                                + formatSaveCondition(column)))
                 .toList();
     }
 
@@ -152,19 +208,22 @@ public final class LocalValues {
             }
             for (LocalColumn column : table.getLocalColumns()) {
                 SavedColumn saved = new SavedColumn(table.getTable().getColumns(keyIndexes), column);
-                statements.evaluateExpression(
-                        formatEntryQuery("v.row_key", table, saved),
-                        table.matchColumns(keyIndexes),
-                        rows,
-                        (index, result) -> {
-                            String rowKey = result.getString(1);
-                            if (rowKey != null) {
-                                entries.computeIfAbsent(saved, _ -> new ArrayList<>())
-                                        .add(new Entry(index, rowKey));
-                            }
-                        });
+                entries.put(saved, readEntries(table, saved, table.matchColumns(keyIndexes), rows));
             }
         }
+        entries.values().removeIf(List::isEmpty);
+        return entries;
+    }
+
+    private List<Entry> readEntries(BoundTable table, SavedColumn saved, List<Lookup.Match> key, RowBatch rows)
+            throws SQLException {
+        List<Entry> entries = new ArrayList<>();
+        statements.evaluateExpression(formatEntryQuery("v.row_key", table, saved), key, rows, (index, result) -> {
+            String rowKey = result.getString(1);
+            if (rowKey != null) {
+                entries.add(new Entry(index, rowKey));
+            }
+        });
         return entries;
     }
 
@@ -195,13 +254,24 @@ public final class LocalValues {
             RowBatch outdatedRows = new RowBatch(outdated.size(), index -> restored.getRow(outdated.get(index)));
             statements.runUpdate(table, () -> updateRows(table, saved, outdatedRows));
         }
+        deleteEntries(table, saved, entries);
+    }
+
+    private void deleteEntries(BoundTable table, SavedColumn saved, List<Entry> entries) throws SQLException {
         String sql = "DELETE FROM _slicerelay_local_value" + IN_GROUP + " AND row_key = ? AND column_name = ?";
         String keyColumns = formatKeyColumns(saved.key());
         for (Entry entry : entries) {
-            session.bindParameters(sql, table.getTable().getDisplayName(), keyColumns, entry.rowKey(), column.name())
+            session.bindParameters(
+                            sql,
+                            table.getTable().getDisplayName(),
+                            keyColumns,
+                            entry.rowKey(),
+                            saved.column().name())
                     .addBatch();
         }
-        session.prepareStatement(sql).executeBatch();
+        if (!entries.isEmpty()) {
+            session.prepareStatement(sql).executeBatch();
+        }
     }
 
     private void updateRows(BoundTable table, SavedColumn saved, RowBatch rows) throws SQLException {
@@ -280,12 +350,12 @@ public final class LocalValues {
         return session.queryList(LIST_GROUPS, result -> new Group(name, result.getString(1)), name, name);
     }
 
-    private String formatSavePrefix(Table table, LocalTable local, LocalColumn column) {
-        return "INSERT INTO _slicerelay_local_value " + formatSaveQuery(table, local, column);
+    private String formatSavePrefix(Table table, List<Integer> entryKey, LocalTable local, LocalColumn column) {
+        return "INSERT INTO _slicerelay_local_value " + formatSaveQuery(table, entryKey, local, column);
     }
 
-    private String formatSaveQuery(Table table, LocalTable local, LocalColumn column) {
-        List<Column> key = table.getColumns(table.keyColumns());
+    private String formatSaveQuery(Table table, List<Integer> entryKey, LocalTable local, LocalColumn column) {
+        List<Column> key = table.getColumns(entryKey);
         return "SELECT " + formatEntryKey(table, local, new SavedColumn(key, column))
                 + ", " + syntax.formatSavedValue(qualifyColumn(column.name()), column) + " FROM "
                 + local.name().toSql()

@@ -321,7 +321,9 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         office.reconcileRows("item|1|9", "item|2|1", "item|3|2");
 
-        assertThat(office.queryRows("SELECT shelf FROM item")).containsExactly("null", "null", "null");
+        assertThat(office.queryRows("SELECT shelf FROM item WHERE id <= 3")).containsExactly("null", "null", "null");
+        assertThat(office.queryRows("SELECT size FROM item JOIN note ON item_id = id_retired"))
+                .containsExactly("1");
         assertThat(office.queryRows("SELECT key_columns, value FROM _slicerelay_local_value"))
                 .containsExactlyInAnyOrder("\"id~\"|s1", "\"id~\"|s2");
     }
@@ -333,7 +335,10 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         office.reconcileRows("item|1|1", "item|2|7", "item|3|2");
 
-        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "s2", "null");
+        // Row 2 has either changed its size, or become row 3.
+        assertThat(office.queryRows("SELECT shelf FROM item ORDER BY id")).containsExactly("s1", "null", "null");
+        assertThat(office.queryRows("SELECT key_columns, row_key, value FROM _slicerelay_local_value"))
+                .containsExactly("\"id~\"|[\"2\"]|s2");
     }
 
     private void checkRenumberedRows(String table) throws SQLException {
@@ -434,14 +439,15 @@ class ColumnMigrationTest extends OfficeTestBase {
         selectSchema("item: id integer");
         office.reconcileRows("item|1", "item|2");
         addNote(1);
-        selectSchema("item: id integer; code text key");
+        // The new key has no unused value under which row 1 could be retained.
+        selectSchema("item: id integer; flag boolean key");
 
-        office.reconcileRows("item|2|b");
+        office.reconcileRows("item|2|t", "item|3|f");
         office.executeSql("INSERT INTO note VALUES (2, 2)");
-        office.deliverChanges("-item|b");
+        office.deliverChanges("-item|t");
 
         assertThat(office.queryRows("SELECT * FROM note")).containsExactly("1|1", "2|2");
-        assertThat(office.listExceptions()).containsExactly("RETAINED item|b");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|t");
         assertThat(office.getDatabase().getReport().warnings())
                 .singleElement()
                 .asString()
@@ -462,11 +468,9 @@ class ColumnMigrationTest extends OfficeTestBase {
 
         office.reconcileRows("item|2|b");
 
-        assertThat(office.queryRows("SELECT id, code, item_id FROM item, note")).containsExactly("null|b|1");
-        assertThat(office.getDatabase().getReport().warnings())
-                .singleElement()
-                .asString()
-                .contains("Table note");
+        assertThat(office.queryRows("SELECT id, code, item_id FROM item LEFT JOIN note ON item_id = id"))
+                .containsExactlyInAnyOrder("null|b|null", "1|~removed-0|1");
+        assertThat(office.listExceptions()).containsExactly("RETAINED item|~removed-0");
     }
 
     @Test
@@ -488,13 +492,13 @@ class ColumnMigrationTest extends OfficeTestBase {
         String part = "part: id integer; item_id integer > item.id";
         office.setSchema(TestSchemas.parseSchema("item: id integer", part));
         office.reconcileRows("item|1", "item|2", "item|3", "part|1|1", "part|2|2", "part|3|3");
-        office.addRefusal("item", "INSERT", "new.id = 3");
+        office.addRefusal("item", "INSERT", "new.id = 4");
         office.setSchema(TestSchemas.parseSchema("item: id integer unique; code text key", part));
 
-        office.reconcileRows("item|1|a", "item|3|c", "part|1|1", "part|3|3");
+        office.reconcileRows("item|1|a", "item|3|c", "item|4|d", "part|1|1", "part|3|3", "part|4|4");
 
-        assertThat(office.queryRows("SELECT * FROM part")).containsExactly("1|1");
-        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|c", "HELD part|3");
+        assertThat(office.queryRows("SELECT * FROM part")).containsExactlyInAnyOrder("1|1", "3|3");
+        assertThat(office.listExceptions()).containsExactlyInAnyOrder("PARKED item|d", "HELD part|4");
     }
 
     private void addNote(int id) throws SQLException {

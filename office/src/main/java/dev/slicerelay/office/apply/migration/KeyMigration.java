@@ -1,0 +1,248 @@
+package dev.slicerelay.office.apply.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.slicerelay.model.LabelRenames;
+import dev.slicerelay.model.Row;
+import dev.slicerelay.model.RowReader;
+import dev.slicerelay.model.RowWriter;
+import dev.slicerelay.model.Schema;
+import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.Table;
+import dev.slicerelay.office.apply.catalog.BoundSchema;
+import dev.slicerelay.office.apply.catalog.BoundTable;
+import dev.slicerelay.office.apply.catalog.LocalCatalog;
+import dev.slicerelay.office.apply.catalog.LocalTable;
+import dev.slicerelay.office.apply.dialect.Dialect;
+import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
+import dev.slicerelay.office.apply.rows.LocalValues;
+import dev.slicerelay.office.apply.rows.PendingChanges;
+import dev.slicerelay.office.apply.sql.RejectedWriteException;
+import dev.slicerelay.office.apply.sql.SqlSession.SqlConsumer;
+import dev.slicerelay.office.apply.sql.TableName;
+import dev.slicerelay.protocol.ChunkCodec;
+import dev.slicerelay.protocol.Message;
+import dev.slicerelay.protocol.Operation;
+import dev.slicerelay.protocol.RowBlock;
+import dev.slicerelay.protocol.RowStub;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.StreamSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The step of a {@link Migration} that keeps local data with its rows when keys change. It reads the delivery ahead, and runs a
+ * {@link KeyReplacement} for each such table that has local data. Where that is impossible, {@link TableReloads} takes over.
+ */
+public final class KeyMigration implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyMigration.class);
+
+    private final Dialect dialect;
+    private final Iterable<Message.Chunk> chunks;
+    private final PendingChanges pending;
+    private final boolean checksRows;
+
+    /** By index of the table in the new schema. */
+    private final TreeMap<Integer, RowMatcher> matchers = new TreeMap<>();
+
+    private final BitSet tablesMappedById = new BitSet();
+    private boolean hasReloadedTable;
+
+    /**
+     * {@code chunks} are the delivery, and {@code pending} are the exceptions under the stored schema.
+     *
+     * @param checksRows whether the attempt checks each row, which it must because the delivery inserts rows that then exist
+     */
+    public KeyMigration(Dialect dialect, Iterable<Message.Chunk> chunks, PendingChanges pending, boolean checksRows) {
+        this.dialect = dialect;
+        this.chunks = chunks;
+        this.pending = pending;
+        this.checksRows = checksRows;
+    }
+
+    /** Returns {@code stored} with the columns that this has added to the office database. Precedes all other changes. */
+    Schema replaceKeys(LocalCatalog catalog, Schema stored, Schema schema) throws SQLException {
+        SchemaDiff diff = SchemaDiff.between(stored, schema);
+        SchemaMapping schemaMapping = new SchemaMapping(dialect, catalog, stored, schema);
+        Map<TableName, Table> storedTables = new LinkedHashMap<>();
+        for (Table table : stored.tables()) {
+            LocalTable local = catalog.findTable(dialect.getTableName(table));
+            if (local != null) {
+                storedTables.put(local.name(), table);
+            }
+        }
+        Map<Integer, TableMapping> mappings = new TreeMap<>();
+        for (int index = 0; index < schema.tables().size(); index++) {
+            if (diff.getPreviousIndex(index) != SchemaDiff.ABSENT && mayChangeKeys(stored, schema, diff, index)) {
+                TableMapping mapping = schemaMapping.mapTable(index, false);
+                if (mapping != null && isSupported(mapping) && hasLocalData(catalog, storedTables, mapping)) {
+                    mappings.put(index, mapping);
+                    tablesMappedById.set(index, !mapping.reloaded() && mapping.equals(schemaMapping.mapTable(index)));
+                }
+            }
+        }
+        if (mappings.isEmpty()) {
+            return stored;
+        }
+        if (!checksRows) {
+            throw new RejectedWriteException("the rows of a table with a new key must be checked one by one");
+        }
+        Map<Integer, RowEvidence> evidence = new TreeMap<>();
+        for (Map.Entry<Integer, TableMapping> entry : mappings.entrySet()) {
+            RowEvidence columns =
+                    new RowEvidence(entry.getValue(), LabelRenames.listByColumn(stored, schema, diff, entry.getKey()));
+            evidence.put(entry.getKey(), columns);
+            matchers.put(entry.getKey(), new RowMatcher(columns));
+        }
+        readDelivery(schema, evidence);
+        dialect.getSchemaStatements().lockTables(storedTables.keySet());
+        List<Table> tables = new ArrayList<>(stored.tables());
+        for (Map.Entry<Integer, TableMapping> entry : mappings.entrySet()) {
+            int index = entry.getKey();
+            int storedIndex = diff.getPreviousIndex(index);
+            TableMapping mapping = entry.getValue();
+            RowEvidence columns = requireNonNull(evidence.get(index));
+            RowMatcher matcher = requireNonNull(matchers.get(index));
+            new StoredRowScanner(mapping, columns).scanRows(dialect, schema, index, pending, storedIndex, matcher);
+            matcher.matchRows(!mapping.reloaded());
+            KeyReplacement replacement = new KeyReplacement(dialect, mapping, columns, matcher);
+            SQLException error =
+                    dialect.getTransactions().runInSavepoint(() -> tables.set(storedIndex, replacement.replaceKeys()));
+            if (error == null) {
+                hasReloadedTable |= mapping.reloaded();
+            } else {
+                LOG.warn(
+                        "Cannot write the new key into the stored rows of table {}: {}",
+                        mapping.local().name(),
+                        dialect.describeError(error));
+                matchers.remove(index).close();
+            }
+        }
+        return new Schema(stored.catalogId(), tables, stored.foreignKeys());
+    }
+
+    /** A synthetic key depends on the other columns. */
+    private boolean mayChangeKeys(Schema stored, Schema schema, SchemaDiff diff, int index) {
+        Table table = schema.getTable(index);
+        return !diff.getTable(index).keepsKey()
+                || (table.hasSyntheticKey()
+                        && !table.columns()
+                                .equals(stored.getTable(diff.getPreviousIndex(index))
+                                        .columns())
+                        && StreamSupport.stream(chunks.spliterator(), false).anyMatch(chunk -> chunk.table() == index));
+    }
+
+    /** A key that only changes its type identifies its rows by its converted values. */
+    private static boolean isSupported(TableMapping mapping) {
+        Table previous = requireNonNull(mapping.previous());
+        return (mapping.keyChanged() || mapping.hasReplacedKey() || previous.hasSyntheticKey())
+                && previous.columns().stream()
+                        .allMatch(column ->
+                                mapping.local().findColumn(column.name()).isPresent())
+                && mapping.columns().stream()
+                        .filter(column -> column.expression().equals(SchemaMapping.UNKNOWN_VALUE)
+                                && !mapping.isReplacement(column))
+                        .noneMatch(column -> mapping.listKeyColumns().contains(column)
+                                || previous.getColumns(previous.keyColumns()).contains(column.previous()));
+    }
+
+    private boolean hasLocalData(LocalCatalog catalog, Map<TableName, Table> storedTables, TableMapping mapping)
+            throws SQLException {
+        TableName name = mapping.local().name();
+        return hasLocalAdditions(catalog, storedTables, name, new HashSet<>())
+                || (mapping.reloaded() && dialect.getSchemaStatements().hasLocalObjects(name));
+    }
+
+    /** Includes the descendants of the table, because a row that stays in one retains its parents. */
+    private static boolean hasLocalAdditions(
+            LocalCatalog catalog, Map<TableName, Table> storedTables, TableName name, Set<TableName> visited) {
+        LocalTable local = catalog.findTable(name);
+        Table table = local == null ? null : storedTables.get(local.name());
+        if (local == null || table == null) {
+            return true;
+        }
+        return visited.add(local.name())
+                && (!local.managed()
+                        || local.hasTriggers()
+                        || local.hasRules()
+                        || !local.listLocalColumns(table).isEmpty()
+                        || catalog.getForeignKeysTo(name).stream()
+                                .anyMatch(key -> hasLocalAdditions(catalog, storedTables, key.child(), visited)));
+    }
+
+    private void readDelivery(Schema schema, Map<Integer, RowEvidence> evidence) throws SQLException {
+        for (Message.Chunk chunk : chunks) {
+            RowMatcher matcher = matchers.get(chunk.table());
+            if (matcher == null || chunk.rowCount() == 0) {
+                continue;
+            }
+            Table table = schema.getTable(chunk.table());
+            RowEvidence columns = requireNonNull(evidence.get(chunk.table()));
+            byte[] stub = RowStub.findImage(chunk);
+            RowBlock block = stub == null ? ChunkCodec.decodeChunk(schema, chunk) : null;
+            for (int index = 0; index < chunk.rowCount(); index++) {
+                Row row =
+                        block == null ? new RowReader(table.columns()).wrap(requireNonNull(stub)) : block.moveTo(index);
+                if (chunk.operation() == Operation.DELETE) {
+                    matcher.addChange(RowWriter.encodeRow(row), null);
+                } else {
+                    matcher.addChange(RowWriter.encodeKey(table, row), columns.hashGroups(row, false));
+                }
+            }
+        }
+    }
+
+    /** Returns whether the delivery replaces all the rows of a table whose keys this has written. */
+    boolean hasReloadedTable() {
+        return hasReloadedTable;
+    }
+
+    /** Returns whether the comparison of table {@code tableIndex} assumed that no key column continues another by its name. */
+    boolean requiresMappingById(int tableIndex) {
+        return tablesMappedById.get(tableIndex);
+    }
+
+    /** Visits the deletes of the stored rows that have no successor. They follow the delivery's changes. */
+    public void scanDeletes(BoundSchema schema, SqlConsumer<Message.Chunk> consumer) throws SQLException {
+        for (Map.Entry<Integer, RowMatcher> entry : matchers.descendingMap().entrySet()) {
+            entry.getValue()
+                    .scanRemovedRows(
+                            false,
+                            rows -> consumer.accept(ChunkCodec.encodeChunk(
+                                    schema.getSchema(),
+                                    entry.getKey(),
+                                    Operation.DELETE,
+                                    null,
+                                    rows.stream()
+                                            .map(RowMatcher.Assignment::newKey)
+                                            .toList())));
+        }
+    }
+
+    /** Discards the local values that deletes have saved under placeholder or assumed keys. They were saved under a real one before. */
+    public void purgeSavedValues(BoundSchema schema) throws SQLException {
+        for (Map.Entry<Integer, RowMatcher> entry : matchers.entrySet()) {
+            BoundTable table = schema.getTable(entry.getKey());
+            entry.getValue()
+                    .scanRemovedRows(
+                            true,
+                            rows -> new LocalValues(dialect)
+                                    .deleteEntries(table, table.createKeyBatch(rows, RowMatcher.Assignment::newKey)));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        for (RowMatcher matcher : matchers.values()) {
+            matcher.close();
+        }
+    }
+}
