@@ -1,9 +1,10 @@
 # Tables and columns were mistaken for others after a restore or move
 
-**Found by** an independent tester of the operator's tools (a model), in two forms.
+**Found by** an independent tester of the operator's tools (a model), in two forms, and one of operations in a third.
 
 **Symptoms.** An office that was offline during a table's rename and a dump and restore took the table for a new one, which lacked its local column.
 After a physical restore, a new column got the attribute number of a lost one, and the office renamed the lost column, with its view and index.
+After a move, `uninstall`, `init` and `--adopt`, two tables had each other's former ids, and the office swapped them.
 
 **Cause.** Ids were object ids and attribute numbers. Offices trusted them exactly when the catalog id was equal. That is too little after a dump, where
 the stored bindings keep the ids, and too much after a physical restore, or `uninstall` and `init`, where the numbers are assigned again.

@@ -1,8 +1,10 @@
 package dev.slicerelay.cli;
 
 import dev.slicerelay.admin.OfficeIds;
+import dev.slicerelay.admin.StatePublisher;
 import dev.slicerelay.capture.Installation;
 import dev.slicerelay.capture.Installer;
+import dev.slicerelay.capture.PauseStore;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.security.SecurityStore;
 import dev.slicerelay.source.Source;
@@ -65,6 +67,8 @@ final class AcceptHistoryCommand extends SourceCommand {
                 // First, so that no office of the original can follow the copy's history.
                 Installation.requireInstalled(source);
                 security.replaceInstallation();
+                PauseStore.replaceScope(source);
+                StatePublisher.clearState(source);
             }
             new Installer(source).acceptHistory();
             security.restoreCredentials();

@@ -53,6 +53,14 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     private final SessionTable sessions;
     private final RelayTable relayTable;
 
+    private PollListener pollListener = _ -> {};
+
+    /** Receives a connection in autocommit mode. */
+    @FunctionalInterface
+    public interface PollListener {
+        void onPoll(Connection connection) throws SQLException;
+    }
+
     private record RefusedRemoval(Position position, long targetHorizon, String description) {}
 
     private record SourcePoll(SourceClock clock, long awaitedHorizon, long relayLagMillis) {}
@@ -69,6 +77,18 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
     /** Returns an idempotent script that creates this package's tables in the schema {@code slicerelay}. */
     public static String getInstallScript() {
         return Sql.getResource(StatePublisher.class, "install.sql");
+    }
+
+    /** Deletes the published state that a copy of the source has of the original's relays and offices. */
+    public static void clearState(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            Sql.executeUpdate(connection, Sql.getResource(StatePublisher.class, "clear-state.sql"));
+        }
+    }
+
+    /** Sets an action that shares the publisher's connection, and runs at each poll. The call precedes {@link #start}. */
+    public void setPollListener(PollListener listener) {
+        pollListener = listener;
     }
 
     public void start(RelayOperations operations) {
@@ -170,6 +190,7 @@ public final class StatePublisher implements SessionObserver, AutoCloseable {
             relayTable.markUnstored();
             sessions.markAllUnstored();
         }
+        pollListener.onPoll(connection);
         storePauses(connection);
         exceptions.storeBatch(connection);
         relayTable.storeRelayIfDue(

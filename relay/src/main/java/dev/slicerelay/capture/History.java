@@ -9,16 +9,19 @@ import java.util.Set;
  *
  * @param lastHorizons the last horizon of each epoch, and {@link Long#MAX_VALUE} for the current epoch
  * @param acceptedMicros when an operator last accepted this history as the replacement of all others, or 0
- * @param supersededEpochs the epochs that had ended in this history at that time
+ * @param supersededMicros the creation time up to which positions are superseded: {@code acceptedMicros}, or 0 once an epoch has
+ *     ended since. The source may have lost later positions there, and a corrected clock gives those an earlier time.
+ * @param supersededEpochs the epochs that had ended in this history at the acceptance
  */
-public record History(Map<Long, Long> lastHorizons, long acceptedMicros, Set<Long> supersededEpochs) {
+public record History(
+        Map<Long, Long> lastHorizons, long acceptedMicros, long supersededMicros, Set<Long> supersededEpochs) {
     public History {
         lastHorizons = Map.copyOf(lastHorizons);
         supersededEpochs = Set.copyOf(supersededEpochs);
     }
 
     public History(Map<Long, Long> lastHorizons, long acceptedMicros) {
-        this(lastHorizons, acceptedMicros, Set.of());
+        this(lastHorizons, acceptedMicros, acceptedMicros, Set.of());
     }
 
     public boolean containsPosition(Position position) {
@@ -30,7 +33,7 @@ public record History(Map<Long, Long> lastHorizons, long acceptedMicros, Set<Lon
      * stays writable goes on issuing positions after the acceptance.
      */
     public boolean supersedesPosition(Position position) {
-        return position.createdMicros() <= acceptedMicros || supersededEpochs.contains(position.epoch());
+        return position.createdMicros() <= supersededMicros || supersededEpochs.contains(position.epoch());
     }
 
     /**

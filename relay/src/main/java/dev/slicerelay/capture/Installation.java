@@ -26,6 +26,8 @@ public final class Installation {
         }
     }
 
+    record BoundText(String text, @Nullable String bindings) {}
+
     public static void requireInstalled(Source source) throws SQLException {
         try (Connection connection = source.getConnection()) {
             readRules(connection);
@@ -54,19 +56,23 @@ public final class Installation {
     /** Returns the installed rules file, or the {@code previous} one, with current names, also from a schema that awaits its migration. */
     public static Optional<String> findRulesText(Source source, boolean previous) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            record BoundText(String text, @Nullable String bindings) {}
-            Optional<BoundText> stored = SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
-                    ? Optional.empty()
-                    : Sql.queryFirstRow(
-                            connection,
-                            Sql.getResource(Installation.class, "read-rules-text.sql"),
-                            row -> new BoundText(row.getString(1), row.getString(2)),
-                            previous ? "previous_" : "");
+            Optional<BoundText> stored = findBoundText(connection, previous);
             return stored.isEmpty()
                     ? Optional.empty()
                     : Optional.of(RulesRewriter.updateNames(
                             connection, stored.get().text(), stored.get().bindings()));
         }
+    }
+
+    /** Returns the installed rules or the {@code previous} ones as they are stored, also from a schema that awaits its migration. */
+    static Optional<BoundText> findBoundText(Connection connection, boolean previous) throws SQLException {
+        return SourceSchema.readVersion(connection) == SourceSchema.NOT_INSTALLED
+                ? Optional.empty()
+                : Sql.queryFirstRow(
+                        connection,
+                        Sql.getResource(Installation.class, "read-rules-text.sql"),
+                        row -> new BoundText(row.getString(1), row.getString(2)),
+                        previous ? "previous_" : "");
     }
 
     public static History readHistory(Source source) throws SQLException {
@@ -83,9 +89,13 @@ public final class Installation {
                 Sql.getResource(Installation.class, "read-epochs.sql"),
                 row -> new Epoch(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
                 Long.MAX_VALUE);
+        long acceptedMicros = epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros();
+        boolean hasEpochEndedSince =
+                epochs.stream().anyMatch(epoch -> !epoch.superseded() && epoch.lastHorizon() != Long.MAX_VALUE);
         return new History(
                 epochs.stream().collect(Collectors.toMap(Epoch::id, Epoch::lastHorizon)),
-                epochs.isEmpty() ? 0 : epochs.getFirst().acceptedMicros(),
+                acceptedMicros,
+                hasEpochEndedSince ? 0 : acceptedMicros,
                 epochs.stream().filter(Epoch::superseded).map(Epoch::id).collect(Collectors.toSet()));
     }
 

@@ -5,6 +5,7 @@ import dev.slicerelay.rules.Compilation;
 import dev.slicerelay.rules.Definition;
 import dev.slicerelay.rules.RulesCompiler;
 import dev.slicerelay.rules.RulesFile;
+import dev.slicerelay.rules.RulesRewriter;
 import dev.slicerelay.source.LocalCommits;
 import dev.slicerelay.source.Source;
 import dev.slicerelay.source.Sql;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Creates, changes and removes capture in a source while its writers keep working. */
@@ -21,6 +23,8 @@ public final class Installer {
     private static final RetryLimit RETRY_LIMIT = new RetryLimit(LOCK_RETRY_TIMEOUT);
 
     private final Source source;
+
+    private record CompiledRules(String text, Compilation compilation) {}
 
     public Installer(Source source) {
         this.source = source;
@@ -39,7 +43,8 @@ public final class Installer {
     public Definition install(RulesFile rules, List<String> extraScripts, Consumer<RulesImpact> impactCheck)
             throws SQLException {
         try (Connection connection = openExclusiveConnection()) {
-            Compilation compilation = compileRules(rules);
+            CompiledRules compiled = selectRules(rules);
+            Compilation compilation = compiled.compilation();
             Publications.requireUnpublished(connection);
             impactCheck.accept(RulesImpact.readImpact(connection, compilation));
             // A restored dump of an older schema is migrated too, because accept-history needs the current one.
@@ -58,7 +63,7 @@ public final class Installer {
             Sql.executeUpdate(
                     connection,
                     Sql.getResource(Installer.class, "store-rules.sql"),
-                    rules.getText(),
+                    compiled.text(),
                     compilation.bindings(),
                     compilation.definition().id());
             CatalogRecorder.recordCatalog(source, RETRY_LIMIT);
@@ -69,6 +74,33 @@ public final class Installer {
             triggers.dropTriggers(Triggers.findOtherCapturedTables(connection, readNeededTableIds()));
             triggers.normalizeTriggers();
             return compilation.definition();
+        }
+    }
+
+    /**
+     * Returns the installed rules if they withhold a table, and {@code rules} repeats them to complete an upgrade or a move of the
+     * source. The operator has no choice but to run that init, so it must not approve the table.
+     */
+    private Optional<CompiledRules> findWithholdingRules(RulesFile rules) throws SQLException {
+        try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
+            Installation.BoundText stored =
+                    Installation.findBoundText(snapshot, false).orElse(null);
+            if (stored == null
+                    || stored.bindings() == null
+                    || (SourceSchema.readVersion(snapshot) == SourceSchema.VERSION
+                            && CatalogState.findLatestState(snapshot).isPresent())
+                    || !List.of(stored.text(), RulesRewriter.updateNames(snapshot, stored.text(), stored.bindings()))
+                            .contains(rules.getText())) {
+                return Optional.empty();
+            }
+            Compilation compilation =
+                    RulesCompiler.compile(snapshot, RulesFile.parse(stored.text()), stored.bindings());
+            return compilation.tablesAwaitingInit().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new CompiledRules(stored.text(), compilation));
+        } catch (ConfigurationException _) {
+            // The installed rules no longer fit, or their release had no approval.
+            return Optional.empty();
         }
     }
 
@@ -118,9 +150,19 @@ public final class Installer {
 
     /** Compiles {@code rules} as {@link #install} would, and changes nothing. */
     public Compilation compileRules(RulesFile rules) throws SQLException {
+        return selectRules(rules).compilation();
+    }
+
+    private CompiledRules selectRules(RulesFile rules) throws SQLException {
+        Optional<CompiledRules> installed = findWithholdingRules(rules);
+        if (installed.isPresent()) {
+            return installed.get();
+        }
         try (Connection snapshot = CaptureConnections.openSnapshotConnection(source)) {
-            return RulesCompiler.rebind(
-                    snapshot, rules, Installation.findBindings(snapshot).orElse(null));
+            return new CompiledRules(
+                    rules.getText(),
+                    RulesCompiler.rebind(
+                            snapshot, rules, Installation.findBindings(snapshot).orElse(null)));
         }
     }
 

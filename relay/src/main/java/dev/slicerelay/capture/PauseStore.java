@@ -1,6 +1,7 @@
 package dev.slicerelay.capture;
 
 import dev.slicerelay.capture.DeliveryPolicy.OfficePause;
+import dev.slicerelay.capture.PauseCommands.Command;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.rules.RemovalLimit;
 import dev.slicerelay.source.Source;
@@ -41,12 +42,44 @@ public final class PauseStore {
                 rows.getFirst().pause().paused(),
                 rows.stream().skip(1).collect(Collectors.toUnmodifiableMap(PolicyRow::officeId, PolicyRow::pause)),
                 RemovalLimit.readPercents(rows.getFirst().bindings()),
-                Set.of());
+                Set.of(),
+                readCommands(connection));
+    }
+
+    /** Returns {@link PauseCommands#NONE} while a restore has yet to load the installation's row. */
+    static PauseCommands readCommands(Connection connection) throws SQLException {
+        record CommandRow(String scope, Command command) {}
+        List<CommandRow> rows = Sql.queryRows(
+                connection,
+                Sql.getResource(PauseStore.class, "read-pause-commands.sql"),
+                row -> new CommandRow(
+                        row.getString(1), new Command(row.getString(2), row.getBoolean(3), row.getLong(4))));
+        return rows.isEmpty()
+                ? PauseCommands.NONE
+                : new PauseCommands(
+                        rows.getFirst().scope(),
+                        rows.stream()
+                                .map(CommandRow::command)
+                                .filter(command -> command.revision() != 0)
+                                .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** Repeats {@code pause} for the offices that no later command has covered. */
+    static void restorePause(Connection connection, Command pause) throws SQLException {
+        changePolicy(connection, "restore-pause.sql", new String[] {pause.officeId()}, pause.revision());
+    }
+
+    /** Makes relays forget the pauses that they have seen, because the source has become another installation. */
+    public static void replaceScope(Source source) throws SQLException {
+        try (Connection connection = source.getConnection()) {
+            changePolicy(connection, "replace-pause-scope.sql");
+        }
     }
 
     public static void setPaused(Source source, List<String> officeIds, boolean paused) throws SQLException {
         try (Connection connection = source.getConnection()) {
-            changePolicy(connection, "pause-offices.sql", paused, officeIds.toArray(String[]::new));
+            String[] ids = officeIds.toArray(String[]::new);
+            changePolicy(connection, "pause-offices.sql", paused, ids, paused, ids);
         }
     }
 

@@ -16,9 +16,13 @@ final class RestoreMarker {
 
     private RestoreMarker() {}
 
+    static boolean hasMarker(Connection connection) throws SQLException {
+        return Sql.queryOneRow(
+                connection, Sql.getResource(RestoreMarker.class, "has-restore-marker.sql"), row -> row.getBoolean(1));
+    }
+
     static void requireMarker(Connection connection) throws SQLException {
-        if (!Sql.queryOneRow(
-                connection, Sql.getResource(RestoreMarker.class, "has-restore-marker.sql"), row -> row.getBoolean(1))) {
+        if (!hasMarker(connection)) {
             throw new ConfigurationException(
                     "a restore has begun to drop the source's objects; once it is complete, run"
                             + " \"slicerelay accept-history\", or if it was abandoned, repair the schema and run \"slicerelay init\"");

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Answers operators from this process's replica and sessions. */
@@ -91,7 +92,7 @@ final class LocalOperations implements RelayOperations {
         Ledger ledger = requireContents().ledger();
         List<Table> tables = ledger.getSchema().tables();
         long[] rowCounts = new long[tables.size()];
-        scanLedger(ledger, officeId, position, (table, _) -> rowCounts[table]++);
+        scanLedger(ledger, officeId, position, _ -> true, (table, _) -> rowCounts[table]++);
         Map<String, Long> result = new LinkedHashMap<>();
         for (int table = 0; table < rowCounts.length; table++) {
             result.put(tables.get(table).getDisplayName(), rowCounts[table]);
@@ -103,11 +104,13 @@ final class LocalOperations implements RelayOperations {
     public void listLedgerKeys(String officeId, Position position, String table, Consumer<List<String>> consumer) {
         Ledger ledger = requireContents().ledger();
         int tableIndex = ledger.getSchema().resolveTable(table);
-        scanLedger(ledger, officeId, position, (index, key) -> {
-            if (index == tableIndex) {
-                consumer.accept(PostgresText.formatKey(ledger.getSchema().getTable(index), key.get()));
-            }
-        });
+        scanLedger(
+                ledger,
+                officeId,
+                position,
+                index -> index == tableIndex,
+                (index, key) -> consumer.accept(
+                        PostgresText.formatKey(ledger.getSchema().getTable(index), key.get())));
     }
 
     @Override
@@ -119,8 +122,7 @@ final class LocalOperations implements RelayOperations {
             byte[] encodedKey = KeySpelling.parseKey(source, schema.getTable(tableIndex), key);
             RowExplanation explanation = store.sliceStore()
                     .explainRow(store.sliceStore().findOfficeSlot(officeId), tableIndex, encodedKey, store.readLock());
-            return new RowStatusReader(source, store.ledger(), officeId, tableIndex)
-                    .readStatus(encodedKey, explanation);
+            return new RowStatusReader(source, store, officeId, tableIndex).readStatus(encodedKey, explanation);
         } catch (SQLException e) {
             throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }
@@ -140,12 +142,20 @@ final class LocalOperations implements RelayOperations {
         }
     }
 
-    private static void scanLedger(
-            Ledger ledger, String officeId, Position position, PastSliceScanner.KeyConsumer consumer) {
-        if (!position.equals(Position.NONE)
-                && !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), consumer)) {
-            throw new IllegalStateException("the relay's log does not reach back to horizon " + position.horizon()
-                    + " of office " + officeId + "; the office will be reconciled when it connects");
+    private void scanLedger(
+            Ledger ledger,
+            String officeId,
+            Position position,
+            IntPredicate tables,
+            PastSliceScanner.KeyConsumer consumer) {
+        try {
+            new HeldKeyScanner(source, ledger, officeId, position)
+                    .scanKeys(tables, consumer)
+                    .ifPresent(reason -> {
+                        throw new IllegalStateException(reason);
+                    });
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot read the state of office " + officeId + ": " + e.getMessage(), e);
         }
     }
 

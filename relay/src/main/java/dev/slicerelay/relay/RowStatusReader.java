@@ -4,14 +4,13 @@ import dev.slicerelay.admin.FleetStatus;
 import dev.slicerelay.admin.OfficeExceptions;
 import dev.slicerelay.admin.RowStatus;
 import dev.slicerelay.admin.RowStatus.State;
-import dev.slicerelay.capture.Installation;
 import dev.slicerelay.closure.RowExplanation;
-import dev.slicerelay.ledger.Ledger;
-import dev.slicerelay.ledger.PastSliceScanner;
+import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.ExceptionEntry;
 import dev.slicerelay.model.Position;
 import dev.slicerelay.model.PostgresText;
 import dev.slicerelay.model.Table;
+import dev.slicerelay.replica.Replica;
 import dev.slicerelay.source.Source;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Determines from the ledger and the reported exceptions what an office holds of one row. */
-record RowStatusReader(Source source, Ledger ledger, String officeId, int tableIndex) {
+record RowStatusReader(Source source, Replica.LoadedStore store, String officeId, int tableIndex) {
     RowStatus readStatus(byte[] key, RowExplanation explanation) throws SQLException {
         Optional<ExceptionEntry> exception = findException(key);
         State state = exception.isPresent()
@@ -45,7 +44,7 @@ record RowStatusReader(Source source, Ledger ledger, String officeId, int tableI
     }
 
     private Optional<ExceptionEntry> findException(byte[] key) throws SQLException {
-        Table table = ledger.getSchema().getTable(tableIndex);
+        Table table = store.ledger().getSchema().getTable(tableIndex);
         List<String> keyValues = PostgresText.formatKey(table, key);
         List<ExceptionEntry> matches = new ArrayList<>();
         OfficeExceptions.scanEntries(source, officeId, (_, entry) -> {
@@ -61,20 +60,34 @@ record RowStatusReader(Source source, Ledger ledger, String officeId, int tableI
         Position position = fleet.getPosition(officeId);
         if (position.equals(Position.NONE)) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;
-        } else if (fleet.source().blocked() || !Installation.readHistory(source).containsPosition(position)) {
+        } else if (fleet.source().blocked()) {
             return State.UNKNOWN;
         }
         AtomicBoolean held = new AtomicBoolean();
-        boolean scanned = PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (table, heldKey) -> {
-            if (table == tableIndex && !held.get() && Arrays.equals(heldKey.get(), key)) {
-                held.set(true);
-            }
-        });
-        if (!scanned) {
+        Optional<String> failure = new HeldKeyScanner(source, store.ledger(), officeId, position)
+                .scanKeys(table -> table == tableIndex, (_, heldKey) -> {
+                    if (!held.get() && Arrays.equals(heldKey.get(), key)) {
+                        held.set(true);
+                    }
+                });
+        if (failure.isPresent()) {
             return State.UNKNOWN;
         } else if (!held.get()) {
             return inSlice ? State.UNDELIVERED : State.ABSENT;
         }
-        return ledger.isRowCurrent(officeId, tableIndex, key, position.horizon()) ? State.DELIVERED : State.UNDELIVERED;
+        return store.ledger().isRowCurrent(officeId, tableIndex, key, position.horizon()) && hasCurrentLayout(position)
+                ? State.DELIVERED
+                : State.UNDELIVERED;
+    }
+
+    /** A change of columns alters the rows without giving them a new version. */
+    private boolean hasCurrentLayout(Position position) {
+        store.readLock().lock();
+        try {
+            Slices.LayoutHorizons layout = store.sliceStore().getLayoutHorizons(tableIndex);
+            return position.horizon() >= Math.max(layout.conversion(), layout.comparison());
+        } finally {
+            store.readLock().unlock();
+        }
     }
 }

@@ -1,11 +1,10 @@
 package dev.slicerelay.security;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
+import dev.slicerelay.model.ChecksummedFiles;
 import dev.slicerelay.model.MalformedDataException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -32,12 +31,7 @@ final class CredentialFiles {
     Optional<Credentials> readCredentials(long installationId) {
         Path file = resolveFile(installationId);
         try {
-            ByteReader input = new ByteReader(Files.readAllBytes(file));
-            long version = input.readVarint();
-            byte[] body = input.readBytes();
-            if (version != FORMAT_VERSION || input.readSigned() != FileOperations.computeChecksum(body, body.length)) {
-                throw new MalformedDataException("wrong checksum, or unknown format version " + version);
-            }
+            byte[] body = ChecksummedFiles.readFile(file, FORMAT_VERSION);
             return Optional.of(decodeCredentials(installationId, new ByteReader(body)));
         } catch (NoSuchFileException _) {
             return Optional.empty();
@@ -48,12 +42,8 @@ final class CredentialFiles {
     }
 
     void writeCredentials(Credentials credentials) throws IOException {
-        byte[] body = encodeCredentials(credentials);
-        ByteWriter output = new ByteWriter();
-        output.writeVarint(FORMAT_VERSION);
-        output.writeBytes(body);
-        output.writeSigned(FileOperations.computeChecksum(body, body.length));
-        FileOperations.replacePrivateFile(resolveFile(credentials.settings().installationId()), output.toByteArray());
+        ChecksummedFiles.writeFile(
+                resolveFile(credentials.settings().installationId()), FORMAT_VERSION, encodeCredentials(credentials));
     }
 
     private Path resolveFile(long installationId) {

@@ -4,7 +4,7 @@
 WITH relay AS MATERIALIZED (
     SELECT r.*, EXISTS (
         SELECT FROM pg_stat_activity a
-        WHERE a.pid = r.backend_pid AND CASE WHEN a.state_change IS NULL OR r.backend_start IS NULL
+        WHERE a.pid = r.backend_pid AND a.datname = current_database() AND CASE WHEN a.state_change IS NULL OR r.backend_start IS NULL
             THEN abs(extract(epoch FROM now() - r.updated_at)) < 90
             ELSE a.backend_start = r.backend_start AND abs(extract(epoch FROM now() - a.state_change)) < 5 END) AS up
     FROM slicerelay.relay_state r

@@ -1,1 +1,2 @@
-UPDATE slicerelay.installation SET pause_revision = pause_revision + 1;
+-- The clock orders the commands of different histories.
+UPDATE slicerelay.installation SET pause_revision = greatest(pause_revision + 1, slicerelay.to_micros(clock_timestamp()));

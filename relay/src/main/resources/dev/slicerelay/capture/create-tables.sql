@@ -25,6 +25,14 @@ CREATE TABLE IF NOT EXISTS slicerelay.office_pause (
 ALTER TABLE slicerelay.office_pause ADD COLUMN IF NOT EXISTS exempt_epoch bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS resume_horizon bigint NOT NULL DEFAULT 0;
 
+-- See PauseCommands.
+ALTER TABLE slicerelay.installation ADD COLUMN IF NOT EXISTS pause_scope uuid NOT NULL DEFAULT pg_catalog.gen_random_uuid();
+CREATE TABLE IF NOT EXISTS slicerelay.pause_command (
+    office_id text UNIQUE,
+    paused boolean NOT NULL,
+    revision bigint NOT NULL
+);
+
 -- One run of the source server. origin identifies the cluster and this schema, and a dump does not preserve it.
 CREATE TABLE IF NOT EXISTS slicerelay.epoch (
     id bigint PRIMARY KEY DEFAULT uuid_hash_extended(gen_random_uuid(), 0),

@@ -77,6 +77,29 @@ class HistoryTest {
     }
 
     @Test
+    void acceptanceUnderFastClockSupersedesNoLaterLoss(@TempDir Path directory) throws SQLException {
+        try (PostgresServer server = PostgresServer.start()) {
+            Database database = createSource(server);
+            try (TestFeed feed = TestFeed.start(database)) {
+                new Installer(feed.source).acceptHistory();
+                database.execute("UPDATE slicerelay.installation SET history_accepted_at = now() + interval '2 hours'");
+                insertItem(database, feed, 1);
+                copyWhileStopped(server, server.getDataDirectory(), directory.resolve("backup"));
+                Position lost = insertItem(database, feed, 2);
+                copyWhileStopped(server, directory.resolve("backup"), server.getDataDirectory());
+                insertItem(database, feed, 3);
+
+                History history = feed.sink.getHistory();
+                assertThat(history.supersedesPosition(lost, history.acceptedMicros()))
+                        .isFalse();
+                new Installer(feed.source).acceptHistory();
+                assertThat(Installation.readHistory(feed.source).supersedesPosition(lost))
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void copyAfterEndpointMoveNeverMixesServers() throws SQLException {
         try (PostgresServer former = PostgresServer.start();
                 PostgresServer standby = former.startStandby();

@@ -72,6 +72,20 @@ class InstallerTest {
     }
 
     @Test
+    void migrationApprovesNoTable() throws SQLException {
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        database.execute("CREATE TABLE staff (id int PRIMARY KEY); ALTER TABLE unit ADD editor int REFERENCES staff;"
+                + " UPDATE slicerelay.installation SET format_version = 4");
+        String triggerQuery = "SELECT 1 FROM pg_trigger WHERE tgrelid = 'staff'::regclass AND NOT tgisinternal";
+
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        assertThat(database.queryRows(triggerQuery)).isEmpty();
+
+        TestFeed.installRules(database, TestFeed.formatRules("unit"));
+        assertThat(database.queryRows(triggerQuery)).isNotEmpty();
+    }
+
+    @Test
     void refusesSchemaOfLaterRelease() throws SQLException {
         TestFeed.installRules(database, TestFeed.formatRules("unit"));
         database.execute("UPDATE slicerelay.installation SET format_version = 99");

@@ -43,6 +43,19 @@ class IdentitiesTest {
     }
 
     @Test
+    void adoptionMatchesTablesByNameAfterMoveHasSwappedObjectIds() throws SQLException {
+        Schema installed =
+                fixture.compileRules(ITEM_RULE + UNIT_RULE).definition().getOfficeSchema();
+        fixture.executeScript(
+                "ALTER TABLE item RENAME TO old_item; ALTER TABLE unit RENAME TO item; ALTER TABLE old_item RENAME TO unit");
+        Schema adopted =
+                fixture.compileRules(ITEM_RULE + UNIT_RULE).definition().getOfficeSchema();
+
+        assertThat(SchemaDiff.between(installed, adopted).getNextIndex(installed.resolveTable("item")))
+                .isEqualTo(adopted.resolveTable("item"));
+    }
+
+    @Test
     void tableKeepsItsIdWhileRulesDoNotReachIt() throws SQLException {
         Compilation installed = fixture.compileRules(ITEM_RULE);
         Compilation withoutItem = rebindRules(UNIT_RULE, installed);

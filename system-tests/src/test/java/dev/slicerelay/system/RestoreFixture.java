@@ -70,6 +70,10 @@ final class RestoreFixture implements AfterEachCallback {
         getRelay().start();
     }
 
+    Database getLogicalBackup() {
+        return server.getDatabase("backup");
+    }
+
     /** Restores the source while the relay is stopped. */
     void restoreBackup(BackupKind kind) {
         getRelay().stop();

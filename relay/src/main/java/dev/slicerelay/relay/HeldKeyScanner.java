@@ -1,0 +1,74 @@
+package dev.slicerelay.relay;
+
+import dev.slicerelay.admin.FleetStatus;
+import dev.slicerelay.capture.History;
+import dev.slicerelay.capture.Installation;
+import dev.slicerelay.ledger.Ledger;
+import dev.slicerelay.ledger.PastSliceScanner;
+import dev.slicerelay.model.Position;
+import dev.slicerelay.source.Source;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
+
+/** Lists the keys that an office holds at {@code position}, if the ledger determines them. */
+record HeldKeyScanner(Source source, Ledger ledger, String officeId, Position position) {
+    /** Another relay may have delivered {@code position} before this one has read it. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    /** Passes the keys of {@code tables} to {@code consumer}, or passes none and returns why they are unknown. */
+    Optional<String> scanKeys(IntPredicate tables, PastSliceScanner.KeyConsumer consumer) throws SQLException {
+        if (position.equals(Position.NONE)) {
+            return Optional.empty();
+        }
+        History history = Installation.readHistory(source);
+        boolean isInHistory = history.containsPosition(position) && history.containsPosition(ledger.getHead());
+        if (isInHistory && !awaitPosition()) {
+            return Optional.of("the relay has not reached horizon " + position.horizon() + " of office " + officeId);
+        }
+        if (!isInHistory || !ledger.matchesPosition(position)) {
+            return Optional.of("office " + officeId + " is at a horizon of another history of the source;"
+                    + " 'slicerelay accept-history --dry-run' compares its rows");
+        }
+        if (ledger.findTablesToCompare(position).stream().anyMatch(tables) && hasUnlistedRows()) {
+            return Optional.of("office " + officeId + " has not applied a change of tables or keys,"
+                    + " so the relay cannot list its rows");
+        }
+        boolean isLogged = PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (table, key) -> {
+            if (tables.test(table)) {
+                consumer.accept(table, key);
+            }
+        });
+        return isLogged
+                ? Optional.empty()
+                : Optional.of("the relay's log does not reach back to horizon " + position.horizon() + " of office "
+                        + officeId + "; the office will be reconciled when it connects");
+    }
+
+    private boolean awaitPosition() {
+        long startNanos = System.nanoTime();
+        while (ledger.getHead().horizon() < position.horizon()) {
+            if (System.nanoTime() - startNanos > CATCH_UP_TIMEOUT.toNanos()) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        return true;
+    }
+
+    /** The ledger has no earlier rows of a table with a new key, as of a new table. The office's row count distinguishes them. */
+    private boolean hasUnlistedRows() throws SQLException {
+        AtomicLong listedCount = new AtomicLong();
+        return !PastSliceScanner.scanKeys(ledger, officeId, position.horizon(), (_, _) -> listedCount.incrementAndGet())
+                || FleetStatus.read(source)
+                        .findOffice(officeId)
+                        .filter(office -> office.rowCount() + office.parkedCount() + office.heldCount()
+                                <= listedCount.get() + office.retainedCount())
+                        .isEmpty();
+    }
+}

@@ -1,0 +1,1 @@
+UPDATE slicerelay.installation SET pause_scope = DEFAULT
