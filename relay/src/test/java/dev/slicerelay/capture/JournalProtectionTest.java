@@ -1,5 +1,6 @@
 package dev.slicerelay.capture;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.slicerelay.source.Sql;
@@ -62,6 +63,23 @@ class JournalProtectionTest {
         try (TestFeed feed = new TestFeed(database, Duration.ofSeconds(8))) {
             TestFeed.waitUntil(() -> database.queryLong(COUNT_TRIGGERS) == 4);
             feed.assertExact();
+        }
+    }
+
+    @Test
+    void relayLeavesTriggersToRestoreInProgress() {
+        database.execute("""
+                DROP POLICY restore_marker ON slicerelay.preparation;
+                DROP TRIGGER protect_records ON slicerelay.journal_0""");
+        try (TestFeed _ = new TestFeed(database, Duration.ofSeconds(8))) {
+            // Each pass of the maintenance deletes the expired lease.
+            for (int pass = 0; pass < 2; pass++) {
+                database.execute("INSERT INTO slicerelay.journal_lease VALUES ('expired', 0, '-infinity')");
+                TestFeed.waitUntil(() ->
+                        database.queryLong("SELECT count(*) FROM slicerelay.journal_lease WHERE reader = 'expired'")
+                                == 0);
+            }
+            assertThat(database.queryLong(COUNT_TRIGGERS)).isEqualTo(3);
         }
     }
 }

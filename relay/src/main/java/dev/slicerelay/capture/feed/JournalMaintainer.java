@@ -96,7 +96,11 @@ final class JournalMaintainer implements AutoCloseable {
                 connection,
                 Sql.getResource(JournalMaintainer.class, "rotate-journal.sql"),
                 getRotationIntervalMillis());
-        Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
+        // A restore creates the triggers itself, before the marker, and fails if they exist.
+        if (Sql.queryOneRow(
+                connection, Sql.getResource(Horizons.class, "has-restore-marker.sql"), row -> row.getBoolean(1))) {
+            Sql.executeUpdate(connection, Sql.getResource(Horizons.class, "protect-segments.sql"));
+        }
     }
 
     /** Leaves the lease in place, so that a restart within the retention resumes from the checkpoint. */
