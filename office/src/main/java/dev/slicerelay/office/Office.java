@@ -201,7 +201,8 @@ public final class Office implements AutoCloseable {
         private static void callListener(Consumer<AppliedDelivery> listener, AppliedDelivery delivery) {
             try {
                 listener.accept(delivery);
-            } catch (RuntimeException e) {
+            } catch (Exception | AssertionError | LinkageError e) {
+                // A listener in another JVM language can throw a checked exception.
                 LOG.warn("A listener failed for horizon {}", delivery.position().horizon(), e);
             }
         }
