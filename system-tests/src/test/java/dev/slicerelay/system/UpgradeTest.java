@@ -3,6 +3,7 @@ package dev.slicerelay.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.slicerelay.protocol.Message;
 import dev.slicerelay.testkit.CommandResult;
 import dev.slicerelay.testkit.Database;
 import dev.slicerelay.testkit.DatabaseKind;
@@ -20,12 +21,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades an installation that the last release, built from the repository's history, has created and used. */
+/** Upgrades an installation that an earlier release, built from the repository's history, has created and used. */
 class UpgradeTest {
-    private static final String RELEASED_COMMIT = "0a2237c";
     private static final long SLICE_BYTES = 1_000_000;
     private static final String SCHEMA = """
             CREATE TABLE branch (id integer PRIMARY KEY);
@@ -51,10 +52,12 @@ class UpgradeTest {
               - {table: invoice, child_of: account}
             """;
 
-    @Test
-    void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"0a2237c, 3", "6ec41ea4, 4"})
+    void keepsRowsExceptionsLocalValuesTokensAndTheUnreadJournal(
+            String commit, int protocolVersion, @TempDir Path directory) throws IOException {
         Path current = Launcher.fromSystemProperty().script();
-        Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), buildRelease());
+        Path script = Files.createSymbolicLink(directory.resolve("slicerelay"), buildRelease(commit));
         Database source = PostgresServer.getShared().createDatabase();
         source.execute(SCHEMA);
         try (LocalCluster cluster =
@@ -79,17 +82,11 @@ class UpgradeTest {
             migrateSource(cluster);
             source.execute("UPDATE account SET balance = 9.50 WHERE id < 3");
             cluster.getRelays().forEach(NodeProcess::start);
-            Awaitility.await()
-                    .atMost(ClusterFixture.TIMEOUT)
-                    .until(() -> offices.getFirst().readLog().contains("protocol version"));
-            assertThat(offices.getFirst().getDatabase().queryLong("SELECT count(*) FROM account"))
-                    .isEqualTo(1000);
-            Awaitility.await()
-                    .atMost(ClusterFixture.TIMEOUT)
-                    .untilAsserted(() -> assertThat(cluster.runCommand("status").requireSuccess())
-                            .contains(
-                                    "2 needs upgrade",
-                                    "Offices 1, 2, 3: The office program that last connected is too old"));
+            if (protocolVersion == Message.VERSION) {
+                cluster.waitForOffices(offices.subList(0, 2));
+            } else {
+                awaitRefusal(cluster);
+            }
             assertThat(cluster.findUnexpectedExits()).isEmpty();
             offices.forEach(NodeProcess::restart);
             cluster.waitForOffices(offices);
@@ -97,6 +94,21 @@ class UpgradeTest {
             checkOffices(cluster);
             assertThat(countBytes(proxies) - previousByteCount).isLessThan(SLICE_BYTES / 2);
         }
+    }
+
+    private static void awaitRefusal(LocalCluster cluster) {
+        List<OfficeProcess> offices = cluster.getOffices();
+        Awaitility.await()
+                .atMost(ClusterFixture.TIMEOUT)
+                .until(() -> offices.getFirst().readLog().contains("protocol version"));
+        assertThat(offices.getFirst().getDatabase().queryLong("SELECT count(*) FROM account"))
+                .isEqualTo(1000);
+        Awaitility.await()
+                .atMost(ClusterFixture.TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.runCommand("status").requireSuccess())
+                        .contains(
+                                "2 needs upgrade",
+                                "Offices 1, 2, 3: The office program that last connected is too old"));
     }
 
     private static void migrateSource(LocalCluster cluster) {
@@ -155,12 +167,12 @@ class UpgradeTest {
     }
 
     /** Returns the release's launcher, or skips the test if the checkout lacks its history. */
-    private static Path buildRelease() throws IOException {
-        CommandResult checkout = CommandResult.run(
-                List.of("sh", "-c", "git cat-file -e $0 && git rev-parse --show-toplevel", RELEASED_COMMIT));
-        Assumptions.assumeTrue(checkout.exitStatus() == 0, "git cannot read commit " + RELEASED_COMMIT);
+    private static Path buildRelease(String commit) throws IOException {
+        CommandResult checkout =
+                CommandResult.run(List.of("sh", "-c", "git cat-file -e $0 && git rev-parse --show-toplevel", commit));
+        Assumptions.assumeTrue(checkout.exitStatus() == 0, "git cannot read commit " + commit);
         Path root = Path.of(checkout.stdout().strip());
-        Path release = root.resolve("target").resolve("release-" + RELEASED_COMMIT);
+        Path release = root.resolve("target").resolve("release-" + commit);
         Path launcher = release.resolve("bin").resolve("slicerelay");
         if (Files.notExists(launcher)) {
             Files.createDirectories(release);
@@ -169,7 +181,7 @@ class UpgradeTest {
                             "-c",
                             "git -C \"$0\" archive \"$1\" | tar -x -C \"$2\"",
                             root.toString(),
-                            RELEASED_COMMIT,
+                            commit,
                             release.toString()))
                     .requireSuccess();
         }
