@@ -438,6 +438,11 @@ public final class SliceStore implements Slices, AutoCloseable {
     }
 
     @Override
+    public Map<String, Long> getOfficeRowHashes() {
+        return offices.getRowHashes();
+    }
+
+    @Override
     public int getSlotLimit() {
         return offices.getSlotLimit();
     }

@@ -39,6 +39,7 @@ ALTER TABLE slicerelay.credential
     ADD COLUMN IF NOT EXISTS observed_horizon bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS office_exists boolean NOT NULL DEFAULT true,
     ADD COLUMN IF NOT EXISTS absent_since timestamptz,
+    ADD COLUMN IF NOT EXISTS absent_row_hash bigint,
     ADD COLUMN IF NOT EXISTS reinstatement_count bigint NOT NULL DEFAULT 0,
     ADD COLUMN IF NOT EXISTS last_connected_at timestamptz;
 -- Not random, so that a restored backup of format version 3 migrates to the same values.

@@ -108,6 +108,26 @@ class OfficeClosureTest {
     }
 
     @Test
+    void tokenOutlivesOnlyDeletionOfRowThatReturnsUnchanged() {
+        String openOffice = OPEN_OFFICE.replace("VALUES (3)", "VALUES (3, 'Leeds')");
+        fixture.commitSql("ALTER TABLE branch ADD city text; UPDATE branch SET city = 'Leeds' WHERE id = 3");
+        fixture.awaitExactSlices();
+        closeOfficeFor("1 minute");
+        relay.stop();
+        relay.start();
+        fixture.commitSql(openOffice);
+        fixture.awaitExactSlices();
+
+        closeOfficeFor("1 minute");
+        fixture.awaitExactSlices();
+        fixture.commitSql(openOffice.replace("Leeds", "York"));
+        assertSuspended();
+
+        cluster.runHelperCommand("token", "reinstate", "--office", "3").requireSuccess();
+        fixture.awaitExactSlices();
+    }
+
+    @Test
     void newTokenReplacesOnlySuspendedOne() throws IOException {
         closeOfficeFor("25 hours");
         fixture.awaitExactSlices();
