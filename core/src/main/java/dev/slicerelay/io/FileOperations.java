@@ -1,5 +1,6 @@
 package dev.slicerelay.io;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -35,10 +36,22 @@ public final class FileOperations {
                 StandardOpenOption.DELETE_ON_CLOSE);
     }
 
+    /** Creates {@code directory} and its parents for the owner only, where they are missing, and returns it. */
+    public static Path createPrivateDirectories(Path directory) throws IOException {
+        return isPosix(directory)
+                ? Files.createDirectories(
+                        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
+                : Files.createDirectories(directory);
+    }
+
+    private static boolean isPosix(Path path) {
+        return path.getFileSystem().supportedFileAttributeViews().contains("posix");
+    }
+
     /** Makes the content of a file, or the entries of a directory, durable. */
     public static void syncFile(Path path) throws IOException {
         // Windows cannot open a directory, and flushes only a file that is open for writing.
-        boolean isPosix = path.getFileSystem().supportedFileAttributeViews().contains("posix");
+        boolean isPosix = isPosix(path);
         if (isPosix || !Files.isDirectory(path)) {
             try (FileChannel channel =
                     FileChannel.open(path, isPosix ? StandardOpenOption.READ : StandardOpenOption.WRITE)) {

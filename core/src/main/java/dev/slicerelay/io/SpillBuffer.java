@@ -1,5 +1,6 @@
 package dev.slicerelay.io;
 
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class SpillBuffer implements AutoCloseable {
         }
         try {
             if (file == null) {
-                file = FileOperations.openTemporaryFile(directory, "spill", ".tmp");
+                file = FileOperations.openTemporaryFile(FileOperations.createPrivateDirectories(directory), "spill", ".tmp");
             }
             return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
         } catch (IOException e) {

@@ -15,12 +15,16 @@ import java.util.function.Consumer;
 
 /** One comparison: a read snapshot whose queries run on an executor while deliveries continue. */
 final class ComparisonResponder {
+    /** An empty page after this many rows shows the relay that a long scan makes progress. */
+    private static final int PROGRESS_ROW_COUNT = 1 << 16;
+
     private final long comparisonId;
     private final ComparisonScanner scanner;
     private final OfficeDatabase.ComparisonSnapshot snapshot;
     private final Executor executor;
     private final RelayLink link;
 
+    private long scannedRowCount;
     private volatile boolean cancelled;
 
     ComparisonResponder(
@@ -71,6 +75,9 @@ final class ComparisonResponder {
         snapshot.scanTable(table, row -> {
             checkNotCancelled();
             consumer.accept(row);
+            if (++scannedRowCount % PROGRESS_ROW_COUNT == 0) {
+                sendPage(new byte[0], false);
+            }
         });
     }
 

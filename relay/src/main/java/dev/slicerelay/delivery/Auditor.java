@@ -154,6 +154,7 @@ final class Auditor {
 
     void onComparisonPage(Message.ComparisonPage page) {
         Audit current = audit;
+        lastQueryNanos = runtime.getNanos();
         byte[] answer = current == null ? null : current.exchange().addPage(page);
         if (current != null && answer != null) {
             processAnswer(current, answer);

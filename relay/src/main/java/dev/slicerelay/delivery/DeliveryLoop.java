@@ -72,6 +72,10 @@ final class DeliveryLoop {
     private DeliveryPlanner planner;
     private DeliveryState state = new Idle();
     private long stateEnteredNanos;
+    /** When the state was entered, or the office last read or answered a part of what the state awaits. */
+    private long lastProgressNanos;
+
+    private long linkProgressCount;
     private Phase phase = Phase.CONNECTING;
     /** The position that the office has committed. */
     private Position position = Position.NONE;
@@ -176,9 +180,13 @@ final class DeliveryLoop {
         poll();
     }
 
-    /** Returns how long the office has left a query, a full buffer or a commit unanswered. */
+    /** Returns how long the office has made no progress with a query, a full buffer or a commit. */
     long getStalledNanos() {
-        return state.isAwaitingOffice() ? runtime.getNanos() - stateEnteredNanos : auditor.getStalledNanos();
+        if (linkProgressCount != link.getProgressCount()) {
+            linkProgressCount = link.getProgressCount();
+            lastProgressNanos = runtime.getNanos();
+        }
+        return state.isAwaitingOffice() ? runtime.getNanos() - lastProgressNanos : auditor.getStalledNanos();
     }
 
     /** Returns whether the relay has closed or replaced the store that this loop reads. */
@@ -280,6 +288,7 @@ final class DeliveryLoop {
     void onComparisonPage(Message.ComparisonPage page) {
         auditor.onComparisonPage(page);
         if (state instanceof AwaitingAnswer(Reconciliation reconciliation, ComparisonExchange exchange)) {
+            lastProgressNanos = runtime.getNanos();
             byte[] answer = exchange.addPage(page);
             if (answer != null) {
                 processAnswer(reconciliation, exchange, answer);
@@ -298,8 +307,6 @@ final class DeliveryLoop {
         if (state instanceof AwaitingWritable(Transfer transfer)) {
             requireNonNull(throttle).onWritable(runtime.getNanos() - stateEnteredNanos);
             continueTransfer(transfer);
-        } else if (state instanceof AwaitingAck(Transfer transfer)) {
-            transfer.releaseBudget();
         }
     }
 
@@ -473,9 +480,6 @@ final class DeliveryLoop {
             link.send(new Message.Commit(committedPosition, transfer.getSlot() == Slices.NOT_FOUND));
             lastCommitNanos = runtime.getNanos();
             enterState(new AwaitingAck(transfer));
-            if (link.isWritable()) {
-                transfer.releaseBudget();
-            }
         } else if (transfer.needsCatchUp()) {
             currentThrottle.releaseTurn();
             runTransferStep(
@@ -488,7 +492,6 @@ final class DeliveryLoop {
             // A transfer in the queue of the budget blocks those behind it, so it must not wait for a turn as well.
             encodeChunks(transfer);
         } else {
-            transfer.releaseBudget();
             enterState(new AwaitingTurn(transfer));
         }
         link.flush();
@@ -511,6 +514,7 @@ final class DeliveryLoop {
             } else if (next instanceof DeliveryWork.Sending sending) {
                 requireNonNull(throttle).onStepEncoded(transfer.getSentByteCount() - startByteCount);
                 sending.chunks().forEach(link::send);
+                transfer.releaseBudget();
                 continueTransfer(transfer);
             } else {
                 beginWork(next);
@@ -561,5 +565,6 @@ final class DeliveryLoop {
         }
         state = next;
         stateEnteredNanos = runtime.getNanos();
+        lastProgressNanos = stateEnteredNanos;
     }
 }

@@ -30,6 +30,15 @@ sealed interface DeliveryWork extends AutoCloseable {
         return this;
     }
 
+    /** Records the reconnection {@code hello}, and returns whether the {@link ResumeTimer} has expired. */
+    default boolean isAbandoned(Message.Hello hello, long nowNanos) {
+        return switch (this) {
+            case None _ -> false;
+            case Comparing comparing -> comparing.reconciliation().isAbandoned(nowNanos);
+            case Sending sending -> sending.transfer().isAbandoned(hello, nowNanos);
+        };
+    }
+
     @Override
     void close();
 

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Limits the total size of the large rows that transfers are encoding or sending. Each office has at most one chunk in
+ * Limits the total size of the large rows that transfers are encoding, until their links take them. Each office has at most one chunk in
  * memory, which bounds the total only while chunks are small. Requests are granted in order, so a long transfer cannot
  * keep the budget by requesting it again at once. Thread-safe.
  */

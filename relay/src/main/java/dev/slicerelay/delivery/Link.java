@@ -5,13 +5,16 @@ import java.util.concurrent.Executor;
 
 /** The relay's end of one office connection. One thread owns it: all methods except {@link #execute} run there. */
 public interface Link extends Executor {
-    /** Queues a message until {@link #flush}. */
+    /** Queues a message until {@link #flush}. The link keeps no large chunk on the heap. */
     void send(Message message);
 
     void flush();
 
     /** Returns false while the outbound buffer is above its limit. */
     boolean isWritable();
+
+    /** Returns a number that grows while the peer reads a large chunk. */
+    long getProgressCount();
 
     /** Stops or resumes reading from the peer. */
     void setReading(boolean reading);

@@ -27,7 +27,9 @@ final class Reconciliation implements AutoCloseable {
     private final String officeId;
     private final Position from;
     private final long id;
+    private final ResumeTimer resumeTimer = new ResumeTimer();
 
+    private long answerCount;
     private Scope scope;
     private PlanBuilder builder;
     private @Nullable SliceView view;
@@ -93,9 +95,15 @@ final class Reconciliation implements AutoCloseable {
         return scope instanceof Scope.SomeTables;
     }
 
+    /** See {@link DeliveryWork#isAbandoned}. */
+    boolean isAbandoned(long nowNanos) {
+        return resumeTimer.isExpired(answerCount, nowNanos);
+    }
+
     /** Returns the plan, or null if {@link #getQuery} needs an answer first. */
     @Nullable
     Plan processAnswer(byte[] answer) {
+        answerCount++;
         if (view != null && !view.tryResume()) {
             wasRevoked = true;
             restartComparison();

@@ -34,7 +34,6 @@ final class Session implements Link.Listener {
     private static final long ADMISSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
-    private static final long RESUME_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_PENDING_EXCEPTION_PAGES = 4;
 
     private final LongSupplier nanoClock;
@@ -97,7 +96,7 @@ final class Session implements Link.Listener {
 
     void start(@Nullable Session previous) {
         if (previous != null) {
-            state = new Admitting(previous.takeWork(grant));
+            state = new Admitting(previous.takeWork(grant).thenApply(this::closeIfAbandoned));
         }
         switch (hello.availability()) {
             case AVAILABLE -> executor.runTask(this::admitOffice);
@@ -106,6 +105,14 @@ final class Session implements Link.Listener {
             case NEEDS_UPGRADE -> rejectOffice(Rejection.Reason.PROTOCOL_ERROR, report.error());
         }
         executor.scheduleTask(this::onTick, TICK_NANOS);
+    }
+
+    private DeliveryWork closeIfAbandoned(DeliveryWork work) {
+        if (!work.isAbandoned(hello, nanoClock.getAsLong())) {
+            return work;
+        }
+        work.close();
+        return new DeliveryWork.None();
     }
 
     boolean isClosed() {
@@ -310,7 +317,7 @@ final class Session implements Link.Listener {
         if (work.isDone() && work.resultNow() instanceof DeliveryWork.None) {
             discardWork();
         } else {
-            link.schedule(this::discardWork, RESUME_TIMEOUT_NANOS);
+            link.schedule(this::discardWork, ResumeTimer.TIMEOUT_NANOS);
         }
     }
 

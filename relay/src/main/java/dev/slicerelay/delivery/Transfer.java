@@ -37,6 +37,7 @@ final class Transfer implements AutoCloseable {
     private final SessionStatus.Phase phase;
     private final List<Plan> plans = new ArrayList<>();
     private final ResumeFilter filter;
+    private final ResumeTimer resumeTimer = new ResumeTimer();
     /** The cursor before each chunk, and the current cursor last. */
     private final List<Cursor> cursors = new ArrayList<>(List.of(new Cursor(0, 0, 0, 0, 0)));
 
@@ -126,6 +127,14 @@ final class Transfer implements AutoCloseable {
     boolean isResumableBy(Message.Hello hello) {
         // A plan from a comparison fits only the database that was compared, and a position does not identify that.
         return id != INLINE_ID && (hello.transferId() == id || !isFromComparison());
+    }
+
+    /** See {@link DeliveryWork#isAbandoned}. An office that has every chunk and fails to apply them makes no progress. */
+    boolean isAbandoned(Message.Hello hello, long nowNanos) {
+        boolean failsToApply = isPlanSent()
+                && hello.spooledChunkCount() == cursors.size() - 1
+                && !hello.report().error().isEmpty();
+        return resumeTimer.isExpired(hello.transferId() == id && !failsToApply ? hello.spooledChunkCount() : 0, nowNanos);
     }
 
     /** Returns whether a reconciliation planned this transfer. */
@@ -245,7 +254,7 @@ final class Transfer implements AutoCloseable {
         return awaitsBudget;
     }
 
-    /** Records that no link holds the chunks encoded so far. */
+    /** Records that the chunks encoded so far have left the heap. */
     void releaseBudget() {
         if (hasBudgetRequest) {
             encoder.getBudget().releaseBytes(this);

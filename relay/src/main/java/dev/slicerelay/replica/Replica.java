@@ -1,5 +1,7 @@
 package dev.slicerelay.replica;
 
+import dev.slicerelay.store.memory.Checkpointer;
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -336,7 +338,9 @@ public final class Replica implements ChangeSink, AutoCloseable {
     }
 
     private void startCheckpoint(LoadedStore current) {
-        if (current.ledger().getHead().equals(getDurablePosition())) {
+        // A checkpoint finds out which files of a wiped directory are missing, and has the store rebuilt.
+        if (current.ledger().getHead().equals(getDurablePosition())
+                && Files.exists(storeDirectory.resolve(Checkpointer.MANIFEST_FILE))) {
             return;
         }
         nextCheckpointNanos = options.nanoClock().getAsLong() + checkpointInterval.toNanos();

@@ -1,5 +1,6 @@
 package dev.slicerelay.store;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.ByteReader;
 import dev.slicerelay.model.ByteWriter;
 import dev.slicerelay.model.MalformedDataException;
@@ -63,7 +64,7 @@ public final class StoreResources implements AutoCloseable {
     public void initialize() {
         storeId.set(new SecureRandom().nextLong());
         try {
-            Files.createDirectories(directory);
+            FileOperations.createPrivateDirectories(directory);
             Files.deleteIfExists(directory.resolve(Checkpointer.MANIFEST_FILE));
             Files.deleteIfExists(directory.resolve(Checkpointer.PAGE_FILE));
             deleteUnneededFiles();

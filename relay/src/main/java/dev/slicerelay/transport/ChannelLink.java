@@ -2,7 +2,6 @@ package dev.slicerelay.transport;
 
 import dev.slicerelay.delivery.Link;
 import dev.slicerelay.protocol.Message;
-import dev.slicerelay.protocol.MessageCodec;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.concurrent.TimeUnit;
@@ -11,18 +10,18 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports failures through the pipeline.
 final class ChannelLink implements Link {
     private final Channel channel;
+    private final OutboundQueue outbound;
     private boolean closed;
 
-    ChannelLink(Channel channel) {
+    ChannelLink(Channel channel, PayloadFiles payloadFiles) {
         this.channel = channel;
+        outbound = new OutboundQueue(channel, payloadFiles);
     }
 
     @Override
     public void send(Message message) {
         if (isOpen()) {
-            for (byte[] part : MessageCodec.encodeFrame(message)) {
-                channel.write(Unpooled.wrappedBuffer(part), channel.voidPromise());
-            }
+            outbound.addMessage(message);
         }
     }
 
@@ -33,7 +32,20 @@ final class ChannelLink implements Link {
 
     @Override
     public boolean isWritable() {
-        return isOpen() && channel.isWritable();
+        return isOpen() && outbound.isEmpty() && channel.isWritable();
+    }
+
+    @Override
+    public long getProgressCount() {
+        return outbound.getWrittenBlockCount();
+    }
+
+    /** Continues a large chunk after the channel has become writable. */
+    void resumeWriting() {
+        if (isOpen() && !outbound.isEmpty()) {
+            outbound.writeParts();
+            channel.flush();
+        }
     }
 
     @Override

@@ -40,12 +40,13 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
 
     ConnectionHandler(
             Channel channel,
+            ChannelLink link,
             Authenticator authenticator,
             SessionAcceptor sessions,
             AdminHandler admin,
             PendingConnections pending) {
         this.channel = channel;
-        this.link = new ChannelLink(channel);
+        this.link = link;
         this.authenticator = authenticator;
         this.sessions = sessions;
         this.admin = admin;
@@ -80,7 +81,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         // Netty fires this inside flush. A scheduled task avoids reentrancy, and lets other connections run first.
-        if (link.isWritable()) {
+        if (channel.isWritable()) {
             link.schedule(this::notifyWritable, 0);
         }
     }
@@ -90,6 +91,10 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
         if (listener != null) {
             listener.onClosed();
         }
+    }
+
+    void rejectConnection(Reason reason, String detail) {
+        link.rejectConnection(reason, detail);
     }
 
     @Override
@@ -201,6 +206,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<Message> {
     }
 
     private void notifyWritable() {
+        link.resumeWriting();
         if (listener != null && link.isWritable()) {
             listener.onWritable();
         }

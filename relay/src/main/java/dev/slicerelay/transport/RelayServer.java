@@ -1,5 +1,6 @@
 package dev.slicerelay.transport;
 
+import java.nio.file.Path;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
@@ -48,7 +49,9 @@ public final class RelayServer implements AutoCloseable {
             Authenticator authenticator,
             SessionAcceptor sessions,
             AdminHandler admin,
-            PendingConnections pending) {
+            PendingConnections pending,
+            Path spillDirectory) {
+        PayloadFiles payloadFiles = new PayloadFiles(spillDirectory);
         int processorCount = Runtime.getRuntime().availableProcessors();
         handshakeExecutor = Executors.newFixedThreadPool(
                 Math.max(1, processorCount / 2), new DefaultThreadFactory("tls-handshake", true));
@@ -73,7 +76,7 @@ public final class RelayServer implements AutoCloseable {
                                 .addLast(
                                         certificates.createHandler(channel),
                                         new FrameDecoder(),
-                                        new ConnectionHandler(channel, authenticator, sessions, admin, pending));
+                                        new ConnectionHandler(channel, new ChannelLink(channel, payloadFiles), authenticator, sessions, admin, pending));
                     }
                 })
                 .bind(address.resolveAddress())
@@ -87,9 +90,9 @@ public final class RelayServer implements AutoCloseable {
 
     /** Listens on {@code address}, whose port may be 0, or throws {@link ConfigurationException}. */
     public static RelayServer start(
-            Endpoint address, Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin) {
+            Endpoint address, Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin, Path spillDirectory) {
         PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
-        return new RelayServer(address, authenticator, sessions, admin, pending);
+        return new RelayServer(address, authenticator, sessions, admin, pending, spillDirectory);
     }
 
     public int getPort() {

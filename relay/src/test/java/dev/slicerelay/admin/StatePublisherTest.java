@@ -210,7 +210,7 @@ final class StatePublisherTest {
                         return true;
                     }
                 },
-                new CommandHandler(operations));
+                new CommandHandler(operations), credentialDirectory);
     }
 
     private StatePublisher startPublisher(String host, FakeRelay operations) {

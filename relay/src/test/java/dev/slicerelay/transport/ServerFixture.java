@@ -85,7 +85,7 @@ final class ServerFixture implements AutoCloseable {
                 authenticator,
                 new EchoAcceptor(),
                 (json, parts) -> adminHandler.handleRequest(json, parts),
-                pending);
+                pending, directory.path());
     }
 
     Endpoint getEndpoint() {

@@ -138,6 +138,11 @@ final class SimulatedConnection {
         private boolean isBufferFull;
 
         @Override
+        public long getProgressCount() {
+            return 0;
+        }
+
+        @Override
         public void execute(Runnable task) {
             relayThread.execute(task);
         }

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
@@ -81,6 +83,23 @@ class DiskFailureTest {
                 throw new UncheckedIOException(e);
             }
         }
+        fixture.startObservedOffice("2", DatabaseKind.SQLITE);
+        fixture.awaitExactSlices();
+    }
+
+    @Test
+    void relayRebuildsWipedDirectoryWhileSourceIsIdle() throws IOException {
+        fixture.allowWarning("is missing or shorter than|Cannot read log segment");
+        Path store = relay.getDataDirectory().resolve("store");
+        Polling.waitUntil(
+                "5 seconds without a checkpoint",
+                ClusterFixture.TIMEOUT,
+                () -> store.resolve("checkpoint").toFile().lastModified() < System.currentTimeMillis() - 5_000);
+
+        FileTrees.deleteTree(relay.getDataDirectory());
+
+        Polling.waitUntil("a new checkpoint", ClusterFixture.TIMEOUT, () -> Files.exists(store.resolve("checkpoint")));
+        assertThat(Files.getPosixFilePermissions(store)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
         fixture.startObservedOffice("2", DatabaseKind.SQLITE);
         fixture.awaitExactSlices();
     }

@@ -1,5 +1,7 @@
 package dev.slicerelay.system;
 
+import org.junit.jupiter.api.Test;
+import dev.slicerelay.testkit.RelayProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Database;
@@ -97,6 +99,45 @@ class LargeRowsTest {
                 "the repair",
                 ClusterFixture.TIMEOUT,
                 () -> fixture.getOracle().findDifferences(office).isEmpty());
+    }
+
+    @Test
+    void slowOfficesWithLargeRowsDelayNoOtherOffice() {
+        String insert = "INSERT INTO scan SELECT id, id, (SELECT string_agg(sha256(int4send(n + id)), '')"
+                + " FROM generate_series(1, CASE id WHEN 1 THEN 10000 ELSE 320000 END) n) FROM branch WHERE ";
+        fixture.commitSql("""
+                CREATE TABLE branch (id integer PRIMARY KEY);
+                INSERT INTO branch VALUES (1), (2), (3);
+                CREATE TABLE scan (id integer PRIMARY KEY, branch_id integer REFERENCES branch, body bytea)
+                """);
+        fixture.installRules("{offices: branch, rules: [{table: scan, office_column: branch_id}]}");
+        LocalCluster cluster = fixture.getCluster();
+        try (LocalCluster relays =
+                LocalCluster.create(Launcher.fromSystemProperty().withJavaOption("-Xmx256m"), fixture.getSource())) {
+            RelayProcess relay = relays.startRelay();
+            TcpProxy slowLink = cluster.startProxy(relay.getPort());
+            OfficeProcess fastOffice = cluster.startOffice(
+                    "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(relay.getAddress()));
+            for (String id : List.of("2", "3")) {
+                cluster.startOffice(
+                        id, cluster.createOfficeDatabase(id, DatabaseKind.SQLITE), List.of(slowLink.getAddress()));
+            }
+            fixture.awaitExactSlices();
+            slowLink.setBandwidth(20_000);
+            long startByteCount = slowLink.getDownstreamByteCount();
+
+            fixture.commitSql(insert + "id > 1");
+            Polling.waitUntil(
+                    "the slow transfers",
+                    ClusterFixture.TIMEOUT,
+                    () -> slowLink.getDownstreamByteCount() > startByteCount + 100_000);
+            fixture.commitSql(insert + "id = 1");
+
+            cluster.waitForOffices(List.of(fastOffice));
+            slowLink.heal();
+            fixture.awaitExactSlices();
+            cluster.getOffices().forEach(OfficeProcess::stop);
+        }
     }
 
     /** Returns the bytes that the office has received meanwhile. */

@@ -1,5 +1,6 @@
 package dev.slicerelay.system;
 
+import dev.slicerelay.testkit.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.DatabaseKind;
@@ -25,12 +26,17 @@ class SlowLinkTest {
         OfficeProcess office = cluster.startOffice(
                 "1", cluster.createOfficeDatabase("1", DatabaseKind.SQLITE), List.of(link.getAddress()));
         fixture.awaitExactSlices();
+        link.setBandwidth(2_000);
+
+        fixture.commitSql(ShopSchema.formatCustomerInsert(1, 1500));
+        // The proxy has the delivery by then, so a busy relay can cause no silence.
+        long startByteCount = link.getDownstreamByteCount();
+        Polling.waitUntil("the start of the delivery", ClusterFixture.TIMEOUT,
+                () -> link.getDownstreamByteCount() > startByteCount + 2_500);
         int logLength = office.readLog().length();
-        link.setBandwidth(4_000);
 
-        fixture.commitSql(ShopSchema.formatCustomerInsert(1, 3000));
-
-        fixture.awaitExactSlices();
+        Polling.waitUntil("the rows", ClusterFixture.TIMEOUT,
+                () -> office.getDatabase().queryLong("SELECT count(*) FROM customer WHERE id >= 1000") == 1500);
         assertThat(office.readLog().substring(logLength)).doesNotContain("SILENT");
     }
 }

@@ -34,7 +34,7 @@ final class SpillFile implements Closeable {
     }
 
     SpillFile(Path directory) throws IOException {
-        channel = FileOperations.openTemporaryFile(Files.createDirectories(directory), "batch", ".spill");
+        channel = FileOperations.openTemporaryFile(FileOperations.createPrivateDirectories(directory), "batch", ".spill");
     }
 
     long getEntryCount() {

@@ -1,5 +1,6 @@
 package dev.slicerelay.ledger.log;
 
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.closure.Slices;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
@@ -76,7 +77,7 @@ public final class MembershipLog {
         openAfterHorizon = position.horizon();
         openAfterMicros = position.createdMicros();
         Set<Path> unusedFiles;
-        try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+        try (Stream<Path> files = Files.list(FileOperations.createPrivateDirectories(directory))) {
             unusedFiles = files.filter(file ->
                             SEGMENT_NAME.matcher(file.getFileName().toString()).matches())
                     .collect(Collectors.toCollection(TreeSet::new));
@@ -223,11 +224,12 @@ public final class MembershipLog {
         };
     }
 
-    private static void writeSegment(MembershipSegment segment, SegmentBuffer buffer, List<Path> expiredFiles) {
+    private void writeSegment(MembershipSegment segment, SegmentBuffer buffer, List<Path> expiredFiles) {
         try {
             for (Path file : expiredFiles) {
                 Files.deleteIfExists(file);
             }
+            FileOperations.createPrivateDirectories(directory);
             segment.writeFile(buffer);
         } catch (IOException e) {
             LOG.warn(
