@@ -6,4 +6,4 @@
 
 **Fix.** Silence ends with any byte on the TCP socket. Smaller records or a longer threshold would only move the limit to a slower link.
 
-**Test.** `SlowLinkTest`.
+**Test.** `FrameSocketTest.partOfEncryptedRecordEndsSilence`. `SlowLinkTest` has the whole path, but the old code failed it only in some runs, because its probe was slow too.

@@ -1,5 +1,6 @@
 package dev.slicerelay.protocol;
 
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,37 @@ class FrameSocketTest {
             peer.getOutputStream().write(frame, 0, frame.length - 1);
             peer.shutdownOutput();
             assertThatThrownBy(() -> frames.readMessage(60_000)).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void partOfEncryptedRecordEndsSilence() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                CountingSocket client = connectSocket(server);
+                Socket peer = server.accept()) {
+            InputStream socketInput = client.getInputStream();
+            // Like TLS, it returns nothing before it has a whole record.
+            InputStream records = new InputStream() {
+                @Override
+                public int read() throws IOException {
+                    return read(new byte[1], 0, 1);
+                }
+
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    socketInput.readNBytes(16_384);
+                    return -1;
+                }
+            };
+            try (FrameSocket frames = new FrameSocket(client, records, client.getOutputStream())) {
+                for (int poll = 0; poll < 3; poll++) {
+                    peer.getOutputStream().write(new byte[100]);
+                    assertThat(frames.pollMessage(20)).isNull();
+                    assertThat(frames.getSilenceMillis()).isEqualTo(20);
+                }
+                assertThat(frames.pollMessage(20)).isNull();
+                assertThat(frames.getSilenceMillis()).isEqualTo(40);
+            }
         }
     }
 

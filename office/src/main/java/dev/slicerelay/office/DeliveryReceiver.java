@@ -181,7 +181,15 @@ final class DeliveryReceiver {
                     .run();
         }
         hasCommittedOnConnection = true;
-        AppliedDelivery delivery = new AppliedDelivery(
+        AppliedDelivery delivery = describeDelivery(to);
+        discardTransfer();
+        return delivery;
+    }
+
+    /** Returns the received delivery as if it had just been committed at {@code to}. */
+    AppliedDelivery describeDelivery(Position to) {
+        Transfer completed = requireNonNull(transfer);
+        return new AppliedDelivery(
                 to,
                 spool.getTableNames(completed.schema()),
                 spool.getRowCount(),
@@ -189,8 +197,6 @@ final class DeliveryReceiver {
                 completed.beginTime(),
                 environment.wallClock().instant(),
                 receiveTime);
-        discardTransfer();
-        return delivery;
     }
 
     /** Ends the reception of a closed connection, and keeps the spool only if its transfer can resume. */

@@ -44,6 +44,9 @@ public final class OfficeSession implements AutoCloseable {
     private final FailureBackoff backoff = new FailureBackoff();
     private final Environment environment;
     private final Listener listener;
+
+    /** The last commit that failed. The database may have made it, and lost only the response. */
+    private @Nullable DoubtfulCommit doubtfulCommit;
     private final long processId;
 
     private ConnectionState connection = new Disconnected();
@@ -83,6 +86,8 @@ public final class OfficeSession implements AutoCloseable {
             this(monotonicMillis, wallClock, comparisonExecutor, null, null);
         }
     }
+
+    private record DoubtfulCommit(Message.Commit commit, AppliedDelivery delivery) {}
 
     /** Receives the session's events, on the thread that drives it. */
     public interface Listener {
@@ -287,18 +292,31 @@ public final class OfficeSession implements AutoCloseable {
     }
 
     private void commitDelivery(Message.Commit commit) {
-        AppliedDelivery delivery = receiver.commitDelivery(commit.to());
+        AppliedDelivery delivery;
+        try {
+            delivery = receiver.commitDelivery(commit.to());
+        } catch (OfficeDatabaseException e) {
+            if (!commit.to().equals(report.position())) {
+                doubtfulCommit = new DoubtfulCommit(commit, receiver.describeDelivery(commit.to()));
+            }
+            throw e;
+        }
+        announceCommit(commit, delivery);
+        erasure.eraseIfDue();
+        backoff.recordCommit();
+        refreshReport();
+        requireWelcomed().exceptions().sendChanges(report, getNowMillis());
+        requireWelcomed().link().send(new Message.Ack(report));
+    }
+
+    private void announceCommit(Message.Commit commit, AppliedDelivery delivery) {
+        doubtfulCommit = null;
         erasure.onCommit(commit.officeAbsent(), delivery.rowCount());
         error = "";
         positionAcceptedMicros = relayAcceptedMicros;
         comparisons.onCommit();
         listener.onApplied(
                 delivery.withAdditionalTables(database.pollResolvedCounts().keySet()));
-        erasure.eraseIfDue();
-        backoff.recordCommit();
-        refreshReport();
-        requireWelcomed().exceptions().sendChanges(report, getNowMillis());
-        requireWelcomed().link().send(new Message.Ack(report));
     }
 
     private void submitQuery(Message.ComparisonRequest request) {
@@ -351,6 +369,9 @@ public final class OfficeSession implements AutoCloseable {
     private void refreshReport() {
         nextReportMillis = getNowMillis() + REPORT_INTERVAL_MILLIS;
         OfficeReport stored = database.getReport();
+        if (doubtfulCommit != null && doubtfulCommit.commit().to().equals(stored.position())) {
+            announceCommit(doubtfulCommit.commit(), doubtfulCommit.delivery());
+        }
         report = new OfficeReport(
                 stored.position(),
                 stored.rowCount(),

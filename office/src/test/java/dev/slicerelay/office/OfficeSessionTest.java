@@ -102,6 +102,27 @@ class OfficeSessionTest {
     }
 
     @Test
+    void reportsDeliveryWhoseCommitResponseWasLost() {
+        reconnectSession();
+        database.failure = new OfficeDatabaseException("the connection was reset");
+        assertThatThrownBy(() ->
+                        receiveMessages(new Message.Begin(Position.NONE, 0, 0, 2), INSERTS, new Message.Commit(FIRST)))
+                .isSameAs(database.failure);
+        database.failure = null;
+        reconnectSession();
+        assertThat(recorder.deliveries).isEmpty();
+
+        database.position = FIRST;
+        reconnectSession();
+        reconnectSession();
+
+        assertThat(recorder.deliveries)
+                .singleElement()
+                .returns(FIRST, AppliedDelivery::position)
+                .returns(Set.of("item"), AppliedDelivery::tables);
+    }
+
+    @Test
     void discardsSpoolWhenRelayRestartsTransfer() {
         reconnectSession();
         receiveMessages(new Message.Begin(Position.NONE, 5, 0, 3), INSERTS);

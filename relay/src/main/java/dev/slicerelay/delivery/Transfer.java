@@ -88,6 +88,11 @@ final class Transfer implements AutoCloseable {
         return plans.getLast().getTarget();
     }
 
+    /** Returns the target before any catch-up was appended. */
+    Position getFirstTarget() {
+        return plans.getFirst().getTarget();
+    }
+
     int getSlot() {
         return plans.getLast().getSlot();
     }

@@ -40,6 +40,30 @@ final class PauseTest {
     }
 
     @Test
+    void officeThatReturnsAfterResumeNeverSeesUndoneRemoval() {
+        String insert = ShopSchema.formatCustomerInsert(1, 10_000);
+        fixture.commitSql(insert);
+        fixture.awaitExactSlices();
+        first.getDatabase().execute("CREATE TABLE deletion (id int)");
+        first.getDatabase()
+                .execute("CREATE TRIGGER log AFTER DELETE ON customer BEGIN INSERT INTO deletion VALUES (OLD.id); END");
+        cluster.runHelperCommand("verify").requireSuccess();
+        first.pause();
+        fixture.commitSql("DELETE FROM customer WHERE id >= 1000");
+        cluster.waitForOffices(List.of(second));
+        runCommand("pause", "--office", "1");
+        first.kill();
+        fixture.commitSql(insert);
+        runCommand("resume", "--office", "1");
+        cluster.waitForOffices(List.of(second));
+
+        first.start();
+
+        fixture.awaitExactSlices();
+        assertThat(first.getDatabase().queryLong("SELECT count(*) FROM deletion")).isZero();
+    }
+
+    @Test
     void pauseHoldsOnSuspendedRelayAndThroughRestartsAndRuleChange() {
         fixture.allowWarning(FaultWarnings.LOST_RELAY + "|revoked");
         relay.pause();

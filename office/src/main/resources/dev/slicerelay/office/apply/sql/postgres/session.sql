@@ -16,6 +16,12 @@ SET idle_in_transaction_session_timeout = 0;
 SET tcp_keepalives_idle = 10;
 SET tcp_keepalives_interval = 3;
 SET tcp_keepalives_count = 3;
+DO $$
+BEGIN
+    SET client_connection_check_interval = '1s';
+-- A server on Windows cannot check the connection during a statement.
+EXCEPTION WHEN invalid_parameter_value OR undefined_object THEN
+END $$;
 -- Statements probe an index once per array element, often in a table that has no statistics yet.
 SET enable_seqscan = off;
 SET enable_hashjoin = off;
