@@ -1,6 +1,5 @@
 package dev.slicerelay.io;
 
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -31,7 +30,8 @@ public final class SpillBuffer implements AutoCloseable {
         }
         try {
             if (file == null) {
-                file = FileOperations.openTemporaryFile(FileOperations.createPrivateDirectories(directory), "spill", ".tmp");
+                file = FileOperations.openTemporaryFile(
+                        FileOperations.createPrivateDirectories(directory), "spill", ".tmp");
             }
             return new Handle(null, ChecksummedBlocks.appendBlock(file, data, data.length), data.length);
         } catch (IOException e) {

@@ -47,6 +47,7 @@ public final class OfficeSession implements AutoCloseable {
 
     /** The last commit that failed. The database may have made it, and lost only the response. */
     private @Nullable DoubtfulCommit doubtfulCommit;
+
     private final long processId;
 
     private ConnectionState connection = new Disconnected();

@@ -139,7 +139,8 @@ final class Transfer implements AutoCloseable {
         boolean failsToApply = isPlanSent()
                 && hello.spooledChunkCount() == cursors.size() - 1
                 && !hello.report().error().isEmpty();
-        return resumeTimer.isExpired(hello.transferId() == id && !failsToApply ? hello.spooledChunkCount() : 0, nowNanos);
+        return resumeTimer.isExpired(
+                hello.transferId() == id && !failsToApply ? hello.spooledChunkCount() : 0, nowNanos);
     }
 
     /** Returns whether a reconciliation planned this transfer. */

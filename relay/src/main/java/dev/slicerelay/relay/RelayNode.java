@@ -116,7 +116,12 @@ public final class RelayNode implements AutoCloseable {
                 hub,
                 feed::requestRebuild,
                 options.dataDirectory().resolve(SPILL_DIRECTORY));
-        addResource(RelayServer.start(options.listen(), authenticator, hub, new CommandHandler(operations), options.dataDirectory().resolve(SPILL_DIRECTORY)));
+        addResource(RelayServer.start(
+                options.listen(),
+                authenticator,
+                hub,
+                new CommandHandler(operations),
+                options.dataDirectory().resolve(SPILL_DIRECTORY)));
         if (options.http() != null) {
             addResource(
                     ConsoleServer.start(options.http(), source, authenticator, operations, publisher.getStatistics()));

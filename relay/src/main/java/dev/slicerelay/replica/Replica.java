@@ -1,7 +1,5 @@
 package dev.slicerelay.replica;
 
-import dev.slicerelay.store.memory.Checkpointer;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.slicerelay.admin.RelayOperations;
@@ -17,8 +15,10 @@ import dev.slicerelay.model.Position;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Warning;
 import dev.slicerelay.rules.Definition;
+import dev.slicerelay.store.memory.Checkpointer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;

@@ -1,12 +1,12 @@
 package dev.slicerelay.transport;
 
-import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.protocol.Message;
-import java.util.List;
+import dev.slicerelay.protocol.MessageCodec;
 import dev.slicerelay.transport.PayloadFiles.PayloadFile;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /** Writes messages to a channel in order. A large chunk waits in a file, and is written as the peer reads. Owned by the channel's thread. */

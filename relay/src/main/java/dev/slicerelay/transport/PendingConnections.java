@@ -51,7 +51,8 @@ final class PendingConnections {
         // A real office gets here if either machine is overloaded, and its log should name the cause.
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls != null && tls.handshakeFuture().isSuccess()) {
-            channel.pipeline().get(ConnectionHandler.class)
+            channel.pipeline()
+                    .get(ConnectionHandler.class)
                     .rejectConnection(
                             Message.Rejection.Reason.UNAVAILABLE,
                             "authentication did not finish within " + timeout.toSeconds() + " s");

@@ -1,6 +1,5 @@
 package dev.slicerelay.transport;
 
-import java.nio.file.Path;
 import dev.slicerelay.delivery.SessionAcceptor;
 import dev.slicerelay.model.ConfigurationException;
 import dev.slicerelay.protocol.Endpoint;
@@ -19,6 +18,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -76,7 +76,13 @@ public final class RelayServer implements AutoCloseable {
                                 .addLast(
                                         certificates.createHandler(channel),
                                         new FrameDecoder(),
-                                        new ConnectionHandler(channel, new ChannelLink(channel, payloadFiles), authenticator, sessions, admin, pending));
+                                        new ConnectionHandler(
+                                                channel,
+                                                new ChannelLink(channel, payloadFiles),
+                                                authenticator,
+                                                sessions,
+                                                admin,
+                                                pending));
                     }
                 })
                 .bind(address.resolveAddress())
@@ -90,7 +96,11 @@ public final class RelayServer implements AutoCloseable {
 
     /** Listens on {@code address}, whose port may be 0, or throws {@link ConfigurationException}. */
     public static RelayServer start(
-            Endpoint address, Authenticator authenticator, SessionAcceptor sessions, AdminHandler admin, Path spillDirectory) {
+            Endpoint address,
+            Authenticator authenticator,
+            SessionAcceptor sessions,
+            AdminHandler admin,
+            Path spillDirectory) {
         PendingConnections pending = new PendingConnections(MAX_PENDING_CONNECTIONS, AUTHENTICATION_TIMEOUT);
         return new RelayServer(address, authenticator, sessions, admin, pending, spillDirectory);
     }

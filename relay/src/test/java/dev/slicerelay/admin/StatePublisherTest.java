@@ -210,7 +210,8 @@ final class StatePublisherTest {
                         return true;
                     }
                 },
-                new CommandHandler(operations), credentialDirectory);
+                new CommandHandler(operations),
+                credentialDirectory);
     }
 
     private StatePublisher startPublisher(String host, FakeRelay operations) {

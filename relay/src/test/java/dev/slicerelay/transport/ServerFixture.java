@@ -85,7 +85,8 @@ final class ServerFixture implements AutoCloseable {
                 authenticator,
                 new EchoAcceptor(),
                 (json, parts) -> adminHandler.handleRequest(json, parts),
-                pending, directory.path());
+                pending,
+                directory.path());
     }
 
     Endpoint getEndpoint() {

@@ -1,7 +1,5 @@
 package dev.slicerelay.system;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.CommandResult;
@@ -16,7 +14,9 @@ import dev.slicerelay.testkit.RelayProcess;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;

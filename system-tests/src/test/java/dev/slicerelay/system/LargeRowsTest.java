@@ -1,7 +1,5 @@
 package dev.slicerelay.system;
 
-import org.junit.jupiter.api.Test;
-import dev.slicerelay.testkit.RelayProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.Database;
@@ -10,8 +8,10 @@ import dev.slicerelay.testkit.Launcher;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
+import dev.slicerelay.testkit.RelayProcess;
 import dev.slicerelay.testkit.TcpProxy;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

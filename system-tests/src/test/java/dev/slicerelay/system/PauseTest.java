@@ -60,7 +60,8 @@ final class PauseTest {
         first.start();
 
         fixture.awaitExactSlices();
-        assertThat(first.getDatabase().queryLong("SELECT count(*) FROM deletion")).isZero();
+        assertThat(first.getDatabase().queryLong("SELECT count(*) FROM deletion"))
+                .isZero();
     }
 
     @Test

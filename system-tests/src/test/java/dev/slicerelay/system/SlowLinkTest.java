@@ -1,11 +1,11 @@
 package dev.slicerelay.system;
 
-import dev.slicerelay.testkit.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.slicerelay.testkit.DatabaseKind;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
+import dev.slicerelay.testkit.Polling;
 import dev.slicerelay.testkit.TcpProxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,11 +31,15 @@ class SlowLinkTest {
         fixture.commitSql(ShopSchema.formatCustomerInsert(1, 1500));
         // The proxy has the delivery by then, so a busy relay can cause no silence.
         long startByteCount = link.getDownstreamByteCount();
-        Polling.waitUntil("the start of the delivery", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "the start of the delivery",
+                ClusterFixture.TIMEOUT,
                 () -> link.getDownstreamByteCount() > startByteCount + 2_500);
         int logLength = office.readLog().length();
 
-        Polling.waitUntil("the rows", ClusterFixture.TIMEOUT,
+        Polling.waitUntil(
+                "the rows",
+                ClusterFixture.TIMEOUT,
                 () -> office.getDatabase().queryLong("SELECT count(*) FROM customer WHERE id >= 1000") == 1500);
         assertThat(office.readLog().substring(logLength)).doesNotContain("SILENT");
     }

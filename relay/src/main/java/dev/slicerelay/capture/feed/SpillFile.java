@@ -9,7 +9,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One partition of a {@link NetChange} on disk. The file disappears when it is closed or the process ends. */
@@ -34,7 +33,8 @@ final class SpillFile implements Closeable {
     }
 
     SpillFile(Path directory) throws IOException {
-        channel = FileOperations.openTemporaryFile(FileOperations.createPrivateDirectories(directory), "batch", ".spill");
+        channel =
+                FileOperations.openTemporaryFile(FileOperations.createPrivateDirectories(directory), "batch", ".spill");
     }
 
     long getEntryCount() {

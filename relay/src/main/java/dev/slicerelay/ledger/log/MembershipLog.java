@@ -1,7 +1,7 @@
 package dev.slicerelay.ledger.log;
 
-import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.closure.Slices;
+import dev.slicerelay.io.FileOperations;
 import dev.slicerelay.model.Position;
 import java.io.IOException;
 import java.nio.file.Files;
