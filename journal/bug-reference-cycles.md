@@ -12,3 +12,6 @@ outside it as one unit. PostgreSQL gets one statement, at whose end the keys are
 are first replaced. The guards of [the cascade fix](bug-cascading-delivery.md) undo a unit that would still run an action.
 
 **Test.** `ReferenceCycleTest`.
+
+A cycle of such keys between tables used to fail every delivery to PostgreSQL, and is now applied too. Writing only the cycles made the test class
+take 170 s there, because each link of a chain behind them cost one attempt at all remaining rows. With the chains in the same statement, it took 21 s or less.

@@ -51,7 +51,6 @@ public final class BoundSchema {
         }
         keys = new ForeignKeyBinder(schema, codec, catalog, tables).bindForeignKeys(validatedLater);
         cycleStarts = ForeignKeyCycles.findCycleStarts(schema);
-        ForeignKeyCycles.requireDeferrableCycles(keys.replicatedKeys());
         hasTriggersOrRules =
                 tables.stream().map(BoundTable::getLocal).anyMatch(table -> table.hasTriggers() || table.hasRules());
         actionKeys = tables.stream()

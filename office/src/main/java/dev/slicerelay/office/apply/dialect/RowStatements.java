@@ -127,6 +127,10 @@ public interface RowStatements {
     /** Runs {@code writes} in their order, so that no foreign key between their rows fails or acts. Foreign keys must be deferred. */
     int writeTogether(List<TableWrite> writes) throws SQLException;
 
+    default boolean writesTogetherInOneStatement() {
+        return false;
+    }
+
     /**
      * Reports the message and index of rows that a write would refuse, as far as that is cheaper than one attempt for each
      * row. It changes nothing, and need not find every refusal. {@code columns} are those of an update.

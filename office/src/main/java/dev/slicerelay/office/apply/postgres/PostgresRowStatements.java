@@ -166,6 +166,11 @@ final class PostgresRowStatements implements RowStatements {
         return executeWrite(table, Operation.DELETE, getWrite(table, Operation.DELETE, List.of()), keys);
     }
 
+    @Override
+    public boolean writesTogetherInOneStatement() {
+        return true;
+    }
+
     /** Foreign keys are checked, and act, at the end of a statement. Each count completes its write before the next one starts. */
     @Override
     public int writeTogether(List<TableWrite> writes) throws SQLException {

@@ -78,21 +78,20 @@ final class ChangeGraph {
 
     /** Returns the ids of each component that has a cycle of several changes. */
     List<int[]> listCycles() {
-        return listCycles(false);
+        return listComponents(2);
     }
 
-    /** Returns the ids of each component that has a cycle, after those that it waits for. A loop is an edge from a change to itself. */
-    List<int[]> listCycles(boolean includesLoops) {
-        List<int[]> cycles = new ArrayList<>();
+    /** Returns the ids of each component of at least {@code minSize} changes, after those that it waits for. */
+    List<int[]> listComponents(int minSize) {
+        List<int[]> components = new ArrayList<>();
         for (int start = 0, end; start < order.length; start = end) {
             end = componentEnds.nextSetBit(start) + 1;
-            int firstId = ids[order[start]];
-            if (end - start > 1 || (includesLoops && streamBlockerIds(firstId).anyMatch(id -> id == firstId))) {
-                cycles.add(
+            if (end - start >= minSize) {
+                components.add(
                         Arrays.stream(order, start, end).map(node -> ids[node]).toArray());
             }
         }
-        return cycles;
+        return components;
     }
 
     /** Returns the ids that {@code isOrigin} accepts, and those that wait for one of them, directly or not. */

@@ -34,6 +34,8 @@ final class ReferenceCycles {
     private final UniqueValues uniqueValues = new UniqueValues();
     /** The changes that wait for another one because of a foreign key. */
     private final BitSet referenceIds = new BitSet();
+    /** The changes that those wait for. */
+    private final BitSet referencedIds = new BitSet();
     /** The changes whose rows have a child that stays. */
     private final BitSet retainedIds = new BitSet();
 
@@ -63,9 +65,8 @@ final class ReferenceCycles {
         });
         ChangeGraph graph = new ChangeGraph(LongStream.concat(edges.build(), uniqueValues.streamEdges()));
         BitSet waitingIds = graph.findWaiters(retainedIds::get);
-        List<int[]> cycles = graph.listCycles(true).stream()
-                .filter(cycle ->
-                        !waitingIds.get(cycle[0]) && Arrays.stream(cycle).anyMatch(referenceIds::get))
+        List<int[]> cycles = graph.listComponents(1).stream()
+                .filter(component -> !waitingIds.get(component[0]) && needsJointWrite(graph, component))
                 .toList();
         for (int start = 0; start < cycles.size(); start += MAX_PART_CYCLE_COUNT) {
             writer.isolateRefusals(
@@ -74,6 +75,15 @@ final class ReferenceCycles {
                     (_, _) -> {});
         }
         return writtenIds;
+    }
+
+    /** In one statement, a chain of any length is written too. Otherwise each of its links would cost an attempt at all the others. */
+    private boolean needsJointWrite(ChangeGraph graph, int[] component) {
+        int firstId = component[0];
+        if (component.length > 1 || graph.streamBlockerIds(firstId).anyMatch(id -> id == firstId)) {
+            return Arrays.stream(component).anyMatch(referenceIds::get);
+        }
+        return statements.writesTogetherInOneStatement() && (referenceIds.get(firstId) || referencedIds.get(firstId));
     }
 
     private void writePart(ChangeGraph graph, List<int[]> cycles) throws SQLException {
@@ -169,6 +179,7 @@ final class ReferenceCycles {
 
     private void addEdge(Change waiter, int blockerId) {
         referenceIds.set(waiter.id);
+        referencedIds.set(blockerId);
         edges.add(ChangeGraph.encodeEdge(waiter.id, blockerId));
     }
 }

@@ -200,14 +200,12 @@ class PostgresOfficeTest {
     }
 
     @Test
-    void reportsCycleUntilOneKeyIsDeferrable() throws SQLException {
+    void appliesACycleOfKeysThatAreNotDeferrable() throws SQLException {
         office.executeSql(
                 "CREATE TABLE store (id bigint PRIMARY KEY, name text, manager_id bigint)",
                 "CREATE TABLE staff (id bigint PRIMARY KEY, name text, store_id bigint CONSTRAINT works_at REFERENCES store)",
                 "ALTER TABLE store ADD CONSTRAINT managed_by FOREIGN KEY (manager_id) REFERENCES staff");
-        assertThatThrownBy(office::deliverChanges).hasMessageContainingAll("works_at", "managed_by", "DEFERRABLE");
 
-        office.executeSql("ALTER TABLE staff ALTER CONSTRAINT works_at DEFERRABLE");
         office.deliverChanges("+store|1|Main|1", "+staff|1|Ann|1");
         assertThat(office.getDatabase().getReport().rowCount()).isEqualTo(2);
         office.deliverChanges("-store|1", "-staff|1");

@@ -3,6 +3,9 @@ package dev.slicerelay.office.apply.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -80,5 +83,28 @@ class ReferenceCycleTest extends OfficeTestBase {
         office.deliverChanges("-product|1", "+product|5|B", "~price|1|B|5");
         assertThat(office.queryRows("SELECT * FROM product, price, label")).containsExactly("5|B|1|B|5|1|B");
         assertThat(office.listExceptions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ON DELETE CASCADE"})
+    void followsRandomCyclesBetweenTwoTables(String options) throws SQLException {
+        office.setSchema(TestSchemas.parseSchema(
+                "store: id bigint; other_id bigint > staff.id", "staff: id bigint; other_id bigint > store.id"));
+        office.executeSql(
+                "CREATE TABLE store (id bigint PRIMARY KEY)",
+                "CREATE TABLE staff (id bigint PRIMARY KEY, other_id bigint NOT NULL REFERENCES store " + options + ")",
+                "ALTER TABLE store ADD other_id bigint REFERENCES staff " + options);
+        Random random = new Random(1);
+        for (int round = 0; round < 12; round++) {
+            int maxId = round % 6 == 0 ? 1500 : 20;
+            List<Integer> ids = random.ints(maxId, 0, maxId).distinct().boxed().toList();
+            List<String> rows = Stream.of("store|", "staff|")
+                    .flatMap(table -> ids.stream().map(id -> table + id + "|" + ids.get(random.nextInt(ids.size()))))
+                    .toList();
+
+            office.reconcileRows(rows.toArray(String[]::new));
+
+            assertThat(office.listExceptions()).as("round %d", round).isEmpty();
+        }
     }
 }
