@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.slicerelay.testkit.DatabaseKind;
+import dev.slicerelay.testkit.KnownIssue;
 import dev.slicerelay.testkit.LocalCluster;
 import dev.slicerelay.testkit.OfficeProcess;
 import dev.slicerelay.testkit.Polling;
@@ -76,6 +77,18 @@ final class RemovalLimitTest {
         fixture.commitSql("DELETE FROM price WHERE id > 9");
         office.start();
         fixture.awaitExactSlices();
+    }
+
+    @Test
+    void limitCountsRowsThatANewForeignKeyHolds() {
+        fixture.commitSql(
+                "ALTER TABLE price ADD base_unit_id int DEFAULT 0; ALTER TABLE price ADD FOREIGN KEY (base_unit_id) REFERENCES unit NOT VALID");
+        cluster.runHelperCommand("wait", "--office", "1");
+        long rowCount = office.getDatabase().queryLong("SELECT count(*) FROM price");
+
+        KnownIssue.expectFailure(
+                "max_removal_percent does not count rows that are held under a new foreign key",
+                () -> assertThat(rowCount).isEqualTo(100));
     }
 
     private void checkRefusal(String sql, String table, int removedCount, int rowCount) {

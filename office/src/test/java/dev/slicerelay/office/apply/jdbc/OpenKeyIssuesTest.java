@@ -1,0 +1,95 @@
+package dev.slicerelay.office.apply.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.slicerelay.testkit.KnownIssue;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The known issues of local data when keys and foreign keys change. */
+class OpenKeyIssuesTest extends OfficeTestBase {
+    @BeforeEach
+    void loadItems() throws SQLException {
+        migrateTable("item: id integer; new_id bigint", "item|1|1", "item|2|3", "item|3|2");
+        office.executeSql(
+                "ALTER TABLE item ADD COLUMN shelf text",
+                "UPDATE item SET shelf = 's' || id",
+                "CREATE TABLE note (item_id integer REFERENCES item (id) ON DELETE CASCADE)",
+                "INSERT INTO note VALUES (1)");
+    }
+
+    @Test
+    void retainedRowHasItsParentUnderANewForeignKey() throws SQLException {
+        office.setSchema(TestSchemas.parseSchema("kind#2: id bigint", "item#1: id integer; new_id bigint > kind.id"));
+        office.reconcileRows();
+        List<String> orphans = office.queryRows("SELECT id FROM item WHERE new_id NOT IN (SELECT id FROM kind)");
+
+        KnownIssue.expectFailure(
+                "A row that an office cannot delete stays without its parent under a new foreign key",
+                () -> assertThat(orphans).isEmpty());
+    }
+
+    @Test
+    void savedValueDoesNotMoveWhenOnlyAbsentRowsAreRenumbered() throws SQLException {
+        office.reconcileRows("item|1|1");
+        migrateTable("item: id#2 bigint", "item|1");
+        office.deliverChanges("+item|2");
+        List<String> shelves = office.queryRows("SELECT shelf FROM item WHERE id = 2");
+
+        KnownIssue.expectFailure(
+                "A new key that renumbers only rows which an office cannot identify is taken for a copy",
+                () -> assertThat(shelves).isSubsetOf("s3", "null"));
+    }
+
+    @Test
+    void returningRowReplacesItsPlaceholder() throws SQLException {
+        migrateTable("item: id integer unique; new_id bigint; code text key");
+        office.deliverChanges("+item|1|1|a");
+        office.retryExceptions();
+        List<String> codes = office.queryRows("SELECT code FROM item");
+
+        KnownIssue.expectFailure(
+                "A row that is retained under a placeholder key is not recognized when it returns",
+                () -> assertThat(codes).containsExactly("a"));
+    }
+
+    @Test
+    void returningRowGetsTheLatestLocalValueOfItsPlaceholder() throws SQLException {
+        migrateTable("item: id integer unique; new_id bigint; code text key");
+        office.executeSql("UPDATE item SET shelf = 'latest'", "DELETE FROM note");
+        office.retryExceptions();
+        office.deliverChanges("+item|1|1|a");
+        List<String> shelves = office.queryRows("SELECT shelf FROM item");
+
+        KnownIssue.expectFailure(
+                "A row that is retained under a placeholder key is not recognized when it returns",
+                () -> assertThat(shelves).containsExactly("latest"));
+    }
+
+    @Test
+    void rowIsRetainedUnderAKeyWithoutAnUnusedValue() throws SQLException {
+        migrateTable("item: id integer; new_id bigint; flag boolean key", "item|2|3|t", "item|3|2|f");
+        List<String> parents = office.queryRows("SELECT id FROM item JOIN note ON item_id = id");
+
+        KnownIssue.expectFailure(
+                "Local children lose a leaving parent if the type of its new key has no placeholder",
+                () -> assertThat(parents).containsExactly("1"));
+    }
+
+    @Test
+    void localValueFollowsAnUpdateOfTheKey() throws SQLException {
+        office.deliverChanges("-item|2", "+item|7|3");
+        List<String> shelves = office.queryRows("SELECT shelf FROM item WHERE id = 7");
+
+        KnownIssue.expectFailure(
+                "Local values do not follow an update of a key, or of a row in a table without one",
+                () -> assertThat(shelves).containsExactly("s2"));
+    }
+
+    private void migrateTable(String table, String... rows) {
+        office.setSchema(TestSchemas.parseSchema(table));
+        office.reconcileRows(rows);
+    }
+}
