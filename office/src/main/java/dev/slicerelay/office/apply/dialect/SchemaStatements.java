@@ -39,6 +39,9 @@ public abstract class SchemaStatements {
     /** Returns whether DROP TABLE would silently remove or invalidate a local index, constraint, trigger or view. */
     public abstract boolean hasLocalObjects(TableName table) throws SQLException;
 
+    /** Returns whether an object that {@link #renameTable} can rename has {@code name}. */
+    public abstract boolean hasRelation(TableName name) throws SQLException;
+
     public abstract void renameTable(TableName from, TableName to) throws SQLException;
 
     /** Returns whether a change from {@code from} to {@code to} changes the stored values or the declared type. */

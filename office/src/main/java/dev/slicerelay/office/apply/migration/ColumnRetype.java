@@ -33,10 +33,11 @@ final class ColumnRetype {
         isUnknown = column.expression().equals(SchemaMapping.UNKNOWN_VALUE);
     }
 
-    void retypeOrDefer() throws SQLException {
+    /** Returns whether it may have replaced values by NULL. */
+    boolean retypeOrDefer() throws SQLException {
         SQLException error = dialect.getTransactions().runInSavepoint(this::retypeColumn);
         if (error == null) {
-            return;
+            return !keepsValues();
         }
         // The table has been emptied, and no row could return.
         if (mapping.reloaded()
@@ -44,15 +45,20 @@ final class ColumnRetype {
             throw error;
         }
         deferredTypes.keepType(table, to, !isUnknown, error);
+        return false;
+    }
+
+    private boolean keepsValues() {
+        return !isUnknown || deferredTypes.needsWiderType(mapping.table(), to);
     }
 
     private void retypeColumn() throws SQLException {
         deferredTypes.requireNoOlderSnapshot();
-        boolean keepsValues = !isUnknown || deferredTypes.needsWiderType(mapping.table(), to);
+
         SqlAction retype = () -> {
             if (!isUnknown) {
                 statements.retypeColumn(table, to, statements.formatConversion(to.name(), to));
-            } else if (keepsValues) {
+            } else if (keepsValues()) {
                 deferredTypes.widenType(table, from, to);
             } else {
                 statements.convertColumn(table, from, to);
@@ -63,7 +69,7 @@ final class ColumnRetype {
         }
         // Outdated values may become equal, or have no equivalent in the new type.
         SchemaObjects.dropUniqueIndexes(dialect, table, to.name());
-        if (keepsValues) {
+        if (keepsValues()) {
             retype.run();
             return;
         }

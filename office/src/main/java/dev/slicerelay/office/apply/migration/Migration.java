@@ -1,5 +1,6 @@
 package dev.slicerelay.office.apply.migration;
 
+import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Hashing;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.Table;
@@ -49,6 +50,7 @@ public final class Migration {
     private final KeyMigration keys;
     private final List<TableMapping> mappings = new ArrayList<>();
     private final UnconvertedValues unconvertedValues = new UnconvertedValues();
+    private final List<Map.Entry<Table, Column>> clearedColumns = new ArrayList<>();
     private final BitSet createdTables = new BitSet();
     private final BitSet unindexedTables = new BitSet();
     private final List<String> problems = new ArrayList<>();
@@ -131,8 +133,9 @@ public final class Migration {
         for (Map.Entry<Integer, TableMapping> entry : mappingsByTable.entrySet()) {
             TableMapping mapping = entry.getValue();
             if (mapping.previous() != null && (mapping.isAltered() || restoredObjects)) {
-                unwrittenValuesByTable.put(
-                        entry.getKey(), new TableMigration(dialect, mapping, mapping.previous()).migrateTable(reloads));
+                TableMigration migration = new TableMigration(dialect, mapping, mapping.previous());
+                unwrittenValuesByTable.put(entry.getKey(), migration.migrateTable(reloads));
+                migration.getClearedColumns().forEach(column -> clearedColumns.add(Map.entry(mapping.table(), column)));
             }
         }
         for (int table : createdTables.stream().toArray()) {
@@ -255,9 +258,10 @@ public final class Migration {
             problems.clear();
             createIndexes(table -> true);
         }
-        if (discardedValues) {
-            statements.exposeRows(
-                    schema.tables().stream().map(dialect::getTableName).toList());
+        if (!clearedColumns.isEmpty()
+                || keys.hasReloadedTable()
+                || mappings.stream().anyMatch(TableMapping::reloaded)) {
+            exposeRows();
         }
         reloads.restoreForeignKeys();
         if (discardedValues || !createdTables.isEmpty()) {
@@ -276,6 +280,18 @@ public final class Migration {
         if (!additions.isEmpty()) {
             statements.addForeignKeys(additions);
             recordCatalogChange();
+        }
+    }
+
+    /** If a local object prevents this, the next attempt clears no value, and so does not need it. */
+    private void exposeRows() throws SQLException {
+        SQLException error = dialect.getTransactions()
+                .runInSavepoint(() -> statements.exposeRows(
+                        schema.tables().stream().map(dialect::getTableName).toList()));
+        if (error != null) {
+            clearedColumns.forEach(entry ->
+                    dialect.getUserTypes().getDeferredTypes().requestWiderType(entry.getKey(), entry.getValue()));
+            throw error;
         }
     }
 
@@ -300,14 +316,10 @@ public final class Migration {
         }
     }
 
-    /** A table of the user's making must have every column, except those that the source has added since. */
+    /** A table that the user has prepared for its first delivery must have every column. */
     private static void requireColumns(TableMapping mapping) {
         if (mapping.previous() == null) {
             mapping.table().columns().forEach(column -> mapping.local().getColumn(column.name()));
-        } else if (!mapping.local().managed()) {
-            mapping.table().columns().stream()
-                    .filter(mapping.previous().columns()::contains)
-                    .forEach(column -> mapping.local().getColumn(column.name()));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.slicerelay.model.Column;
 import dev.slicerelay.model.Schema;
 import dev.slicerelay.model.SchemaDiff;
+import dev.slicerelay.model.SyntheticKey;
 import dev.slicerelay.model.Table;
 import dev.slicerelay.model.TableDiff;
 import dev.slicerelay.model.ValueKind;
@@ -195,8 +196,8 @@ public final class SchemaMapping {
         if (local == null || isNameReused) {
             return null;
         }
-        if (previous == null) {
-            requireAdoptable(local);
+        if (previous == null && !isAdoptable(local, table)) {
+            return null;
         }
         Table known = previous == null ? table : previous;
         TableDiff tableDiff = previous == null ? TableDiff.between(table, table) : diff.getTable(tableIndex);
@@ -275,19 +276,22 @@ public final class SchemaMapping {
         return new TableMapping(table, previous, local, columns, keyChanged, reloaded, hasConclusiveIds);
     }
 
-    /** Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. */
-    private void requireAdoptable(LocalTable local) throws SQLException {
+    /**
+     * Reconciling an existing table deletes its rows outside the slice, so they must not be the only copy. {@link LocalNames}
+     * renames a table that is not adopted.
+     */
+    private boolean isAdoptable(LocalTable local, Table table) throws SQLException {
         if (dialect.getSchemaStatements().isSourceTable(local.name(), schema.catalogId())) {
             throw new OfficeDatabaseException("the office database is the source itself, and a delivery would delete"
                     + " other offices' rows from table " + local.name() + "; give the office its own database");
         }
-        if (!storedTables.isEmpty()
-                && !SchemaObjects.wasReplicated(local)
-                && dialect.getSession().hasRows("SELECT 1 FROM " + local.name().toSql())) {
-            throw new OfficeDatabaseException(
-                    "the source now replicates table " + local.name()
-                            + ", which would overwrite the rows of the local table of that name; rename or empty the local table");
-        }
+        return storedTables.isEmpty()
+                || SchemaObjects.wasReplicated(local)
+                || (table.columns().stream()
+                                .allMatch(column -> column.name().equals(SyntheticKey.COLUMN.name())
+                                        || local.findColumn(column.name()).isPresent())
+                        && !dialect.getSession()
+                                .hasRows("SELECT 1 FROM " + local.name().toSql()));
     }
 
     private ColumnMapping mapColumn(LocalTable local, @Nullable Column previous, Column column) throws SQLException {

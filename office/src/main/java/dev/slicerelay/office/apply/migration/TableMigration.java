@@ -15,7 +15,6 @@ import dev.slicerelay.office.apply.migration.SchemaMapping.TableMapping;
 import dev.slicerelay.office.apply.sql.SqlSession;
 import dev.slicerelay.office.apply.sql.SqlText;
 import dev.slicerelay.office.apply.sql.TableName;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,8 +28,6 @@ import org.slf4j.LoggerFactory;
 final class TableMigration {
     private static final Logger LOG = LoggerFactory.getLogger(TableMigration.class);
 
-    private static final String LOCAL_SUFFIX = "_local";
-    private static final int MAX_PREFIX_BYTES = 54;
     private static final String SAVED_VALUES_CONDITION = " WHERE table_name = ? AND column_name = ?";
 
     private final Dialect dialect;
@@ -42,6 +39,7 @@ final class TableMigration {
     private final TableName name;
     private final RenamedColumnViews views;
     private final Map<Integer, String> unwrittenValues = new HashMap<>();
+    private final List<Column> clearedColumns = new ArrayList<>();
 
     TableMigration(Dialect dialect, TableMapping mapping, Table previous) throws SQLException {
         this.dialect = dialect;
@@ -97,6 +95,11 @@ final class TableMigration {
         }
         references.attachKeys();
         return unwrittenValues;
+    }
+
+    /** Returns the columns in which {@link #migrateTable} may have replaced values by NULL, until the delivery's writes. */
+    List<Column> getClearedColumns() {
+        return clearedColumns;
     }
 
     private void removeColumn(String column) throws SQLException {
@@ -216,8 +219,9 @@ final class TableMigration {
         if (previousColumn.notNull() && !column.notNull()) {
             allowNulls(previousColumn.name(), column.name());
         }
-        if (columnMapping.retyped()) {
-            new ColumnRetype(dialect, mapping, columnMapping, previousColumn).retypeOrDefer();
+        if (columnMapping.retyped()
+                && new ColumnRetype(dialect, mapping, columnMapping, previousColumn).retypeOrDefer()) {
+            clearedColumns.add(column);
         }
     }
 
@@ -276,15 +280,11 @@ final class TableMigration {
     /** Renames a local column with its saved values, because a replicated one takes its name. */
     private void displaceColumn(String column) throws SQLException {
         LocalTable table = dialect.readCatalog().getTable(name);
-        String prefix = shortenName(column) + LOCAL_SUFFIX;
-        String unusedName = prefix;
-        for (int number = 2;
-                table.findColumn(unusedName).isPresent()
-                        || mapping.hasColumnName(unusedName)
-                        || hasSavedValues(unusedName);
-                number++) {
-            unusedName = prefix + number;
-        }
+        String unusedName = LocalNames.chooseName(
+                column,
+                candidate -> table.findColumn(candidate).isPresent()
+                        || mapping.hasColumnName(candidate)
+                        || hasSavedValues(candidate));
         LOG.warn(
                 "Local column {} of table {} is renamed to {}, because a replicated column takes its name",
                 column,
@@ -296,15 +296,6 @@ final class TableMigration {
                 unusedName,
                 mapping.table().getDisplayName(),
                 column);
-    }
-
-    /** PostgreSQL cuts a name at 63 bytes, which would remove a suffix. */
-    private static String shortenName(String column) {
-        String prefix = column;
-        while (prefix.getBytes(StandardCharsets.UTF_8).length > MAX_PREFIX_BYTES) {
-            prefix = prefix.substring(0, prefix.offsetByCodePoints(prefix.length(), -1));
-        }
-        return prefix;
     }
 
     private boolean hasSavedValues(String column) throws SQLException {

@@ -76,6 +76,14 @@ final class PostgresSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean hasRelation(TableName name) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?",
+                name.namespace(),
+                name.name());
+    }
+
+    @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
         if (!from.namespace().equals(to.namespace())) {
             createNamespace(session, to.namespace());

@@ -76,6 +76,12 @@ final class SqliteSchemaStatements extends SchemaStatements {
     }
 
     @Override
+    public boolean hasRelation(TableName name) throws SQLException {
+        return session.hasRows(
+                "SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE", name.name());
+    }
+
+    @Override
     public void renameTable(TableName from, TableName to) throws SQLException {
         new FullTextContent(dialect).interposeViews(from, null);
         runRename(() -> alterTable(from, "RENAME TO " + to.toSql()));

@@ -226,21 +226,43 @@ class MigrationTest extends OfficeTestBase {
                 .containsExactly("2", "2");
     }
 
-    @Test
-    void refusesToOverwriteLocalTableWithTheNameOfANewTable() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"note: id integer; body text", "note#2: id integer; item_id integer; body text"})
+    void renamesLocalTableWhoseNameAReplicatedOneTakes(String table) throws SQLException {
         office.executeSql(
-                "CREATE TABLE note (id integer PRIMARY KEY, body text)", "INSERT INTO note VALUES (1, 'local')");
+                "CREATE TABLE note (id integer PRIMARY KEY, body text)",
+                "INSERT INTO note VALUES (1, 'local')",
+                "CREATE VIEW notes AS SELECT body FROM note");
+        selectSchema(table.contains("#") ? new String[] {ITEM, table} : new String[] {ITEM, PART, table});
+
+        office.reconcileRows(table.contains("#") ? "note|2|null|central" : "note|2|central");
+
+        assertThat(office.queryRows("SELECT note.body, note_local.body, notes.body FROM note, note_local, notes"))
+                .containsExactly("central|local|local");
+        assertThat(office.queryRows("SELECT id FROM item")).isEmpty();
+    }
+
+    @Test
+    void renamesEmptyLocalTableThatLacksAColumnOfANewTable() throws SQLException {
+        office.executeSql("CREATE TABLE note (title text)");
         selectSchema(ITEM, PART, "note: id integer; body text");
 
-        assertThatThrownBy(() -> office.reconcileRows("note|2|central"))
-                .hasMessageContainingAll("note", "rename or empty the local table");
-        assertThatThrownBy(() -> office.deliverChanges("+note|1|central")).hasMessageContaining("rename or empty");
-
-        office.executeSql("ALTER TABLE note RENAME TO own_note");
         office.reconcileRows("note|2|central");
 
-        assertThat(office.queryRows("SELECT body FROM own_note UNION ALL SELECT body FROM note"))
-                .containsExactly("local", "central");
+        assertThat(office.queryRows("SELECT body, title FROM note LEFT JOIN note_local ON true"))
+                .containsExactly("central|null");
+    }
+
+    @Test
+    void restoresColumnThatIsDroppedFromAnOwnTable() throws SQLException {
+        office.executeSql("CREATE TABLE note (id integer PRIMARY KEY, body text)");
+        selectSchema(ITEM, PART, "note: id integer; body text");
+        office.reconcileRows("note|1|first", "note|2|second");
+        office.executeSql("ALTER TABLE note DROP COLUMN body");
+
+        office.reconcileRows("note|2|second");
+
+        assertThat(office.queryRows("SELECT * FROM note")).containsExactly("2|second");
     }
 
     @Test

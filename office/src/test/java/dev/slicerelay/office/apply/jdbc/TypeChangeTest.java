@@ -133,15 +133,17 @@ class TypeChangeTest extends OfficeTestBase {
                 "ALTER TABLE item ADD CONSTRAINT local CHECK (code <> '')",
                 "ALTER TABLE item ADD local text GENERATED ALWAYS AS (code || '!') STORED",
                 "CREATE INDEX local ON item (lower(code))",
-                "CREATE TABLE local (code text PRIMARY KEY); INSERT INTO local VALUES ('1'), ('A'), ('3'); ALTER TABLE item ADD FOREIGN KEY (code) REFERENCES local"
+                "CREATE TABLE local (code text PRIMARY KEY); INSERT INTO local VALUES ('1'), ('A'), ('3'); ALTER TABLE item ADD FOREIGN KEY (code) REFERENCES local",
+                "CREATE PUBLICATION local FOR TABLE item",
+                "CREATE PUBLICATION local FOR TABLE tag"
             })
     void localObjectStopsNoDelivery(String definition) throws SQLException {
         assumeTrue(engine == Engine.POSTGRES, "SQLite records no dependencies");
-        selectSchema("item: id integer; code text; size integer");
+        selectSchema("item: id integer; code text; size integer", "tag: id integer");
         office.reconcileRows("item|1|1|1", "item|2|A|2");
         office.executeSql(definition);
 
-        selectSchema("item: id integer; code integer; size bigint");
+        selectSchema("item: id integer; code integer; size bigint", "tag: id integer");
         office.reconcileRows("item|1|1|1", "item|3|3|3");
 
         assertThat(office.queryRows("SELECT id, code FROM item ORDER BY id")).containsExactly("1|1", "3|3");
